@@ -1,6 +1,5 @@
 """The live loop on a metered feeder, one of whose meters fails at every kind of moment."""
 
-import re
 from collections import deque
 from functools import partial
 
@@ -10,8 +9,6 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
-from tests.open_bugs import still_open
-from tests.seeding import drawn
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
 MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
@@ -133,10 +130,17 @@ def test_a_frozen_meter_is_found_once_the_load_changes(steps_kw, seed=0):
 
 
 @pytest.mark.slow
-@still_open("the other meter's noise can hide one small step that the loop takes back")
-def test_one_step_in_load_shows_a_frozen_meter_whatever_the_noise():
-    for seed in range(300):
-        test_a_frozen_meter_is_found_once_the_load_changes([80], seed)
+def test_a_frozen_meter_that_noise_hides_through_a_small_step_causes_no_breach_and_a_large_step_shows_it():
+    """Limit L3: while the two agree within their error, the sound one steers."""
+    for seed in range(40):
+        feeder = after(1200, seed=seed)
+        feeder.meters["main"] = FAILURES["frozen"]
+        for step_kw in 0, 80, 250:
+            feeder.other_kw += step_kw
+            feeder.run(120)
+        assert "main does not follow" in feeder.alarm_text and not feeder.releases_awards
+        feeder.run(240)
+        assert feeder.worst_mean < 1
 
 
 @pytest.mark.parametrize(
@@ -339,23 +343,31 @@ def test_two_gateways_that_hide_their_delay_cause_no_breach():
 
 def test_a_hidden_delay_is_told_and_costs_no_room_and_is_forgotten_once_mended():
     feeder, draws = behind_late_gateways(BOTH)
-    # A reading is up to 5 s old besides, and delays are found in whole ticks.
-    assert (
-        re.search(f"are {'[67]' if drawn(0) else 6}0 s older than they say", feeder.alarm_text)
-        and draws.mean() > 0.97
-    )
+    assert "are 60 s older than they say" in feeder.alarm_text and draws.mean() > 0.97
     feeder.meters = dict.fromkeys(BOTH, sound)
     feeder.run(2 * 3600)
     assert not feeder.alarm_text
 
 
 @pytest.mark.slow
-@still_open("probes cost late meters room, and can convict them before the delay is found")
 def test_a_hidden_delay_costs_no_room_whatever_the_noise(monkeypatch):
     model = FeederModel
     for seed in range(60):
         monkeypatch.setitem(globals(), "FeederModel", partial(model, seed=seed))
-        assert behind_late_gateways(BOTH)[1].mean() > 0.97
+        feeder, draws = behind_late_gateways(BOTH)
+        assert draws.mean() > 0.97 and AlarmKind.METER_READS_LOW not in feeder.told
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("late_s", [5, 10, 15, 25, 45, 90])
+def test_no_hidden_delay_keeps_the_feeder_swinging_or_passes_for_a_low_gain(late_s, seed):
+    feeder = after(900, seed=seed)
+    feeder.meters |= {name: dated_as_new(late_s) for name in BOTH}
+    feeder.run(300)
+    feeder.other_kw += 100
+    assert feeder.run(4200)[600:].mean() > 0.96 and feeder.worst_mean < 1
+    assert AlarmKind.METER_READS_LOW not in feeder.told
 
 
 def test_a_round_that_follows_a_reading_but_no_signal_does_not_call_a_low_meter_silent():

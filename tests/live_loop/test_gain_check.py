@@ -6,11 +6,9 @@ import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
+from lowmere.core.live.gain_check import DOUBTED_GAIN
 from tests.live_loop.feeder_model import BOTH, CARRYING, FIRST, FeederModel, sound
 from tests.open_bugs import still_open
-from tests.seeding import drawn
-
-ONE_FARM_OR_BOTH_METERS = still_open("one farm's false battery power looks just like meters that read low")
 
 
 def reading_low(feeder, gain):
@@ -65,7 +63,8 @@ def test_meters_whose_error_no_jump_has_shown_are_tested_once_the_feeder_has_bee
     feeder.run(900)
     reading_low(feeder, 0.9).other_kw += 110  # The reading stays as it was.
     feeder.run(1200)
-    assert is_found(feeder) and feeder.run(1800).max() < 1
+    assert "in one routine test the meters show only" in feeder.alarm_text and feeder.status.is_doubted
+    assert feeder.run(2100).max() < 1 and is_found(feeder)
 
 
 def test_sound_meters_pass_that_test_with_one_cut():
@@ -127,12 +126,18 @@ def test_one_farms_false_battery_power_does_not_convict_sound_meters(farms):
     assert not is_found(feeder) and feeder.releases_awards
 
 
-@pytest.mark.parametrize("farms", [10, 20, 30])
-def test_one_farm_that_fakes_every_probe_takes_no_more_room_than_its_connection(farms):
-    feeder = FeederModel(allowance_kw=0.0, farms=farms)
+def faking_every_probe(farms, seed=0, charges=True):
+    feeder = FeederModel(allowance_kw=0.0, farms=farms, seed=seed)
+    feeder.want[0] = charges
     for _ in range(3 * 3600):
         feeder.added_kw[0] = -1e6 if feeder.decision and feeder.decision.cut == 1 else 1e6
         feeder.run(1)
+    return feeder
+
+
+@pytest.mark.parametrize("farms", [10, 20, 30])
+def test_one_farm_that_fakes_every_probe_takes_no_more_room_than_its_connection(farms):
+    feeder = faking_every_probe(farms)
     assert feeder.releases_awards and "or a farm's figure" in feeder.alarm_text
     assert np.median(feeder.draws_kw[-3600:]) > 980 - feeder.import_kw[0]
 
@@ -145,7 +150,6 @@ def test_meters_that_read_four_percent_low_are_found_and_corrected_within_a_days
 
 
 @pytest.mark.slow
-@ONE_FARM_OR_BOTH_METERS
 @pytest.mark.parametrize(
     ("scenario", "figure"),
     [
@@ -153,16 +157,51 @@ def test_meters_that_read_four_percent_low_are_found_and_corrected_within_a_days
         (test_one_farms_false_battery_power_does_not_convict_sound_meters, 30),
     ],
 )
-def test_a_lie_is_told_from_low_meters_whatever_the_noise(scenario, figure, monkeypatch):
+def test_low_meters_cause_no_breach_and_one_test_of_a_liar_convicts_nobody_whatever_the_noise(
+    scenario, figure, monkeypatch
+):
+    model = FeederModel
     for seed in range(1, 41):
-        monkeypatch.setitem(globals(), "FeederModel", partial(FeederModel, seed=seed))
+        monkeypatch.setitem(globals(), "FeederModel", partial(model, seed=seed))
         scenario(figure)
 
 
-@ONE_FARM_OR_BOTH_METERS
-def test_noise_in_the_probes_adds_nothing_to_the_room_that_a_liar_takes(monkeypatch):
-    monkeypatch.setitem(globals(), "FeederModel", partial(FeederModel, seed=75_000 - drawn(0)))
-    test_one_farm_that_fakes_every_probe_takes_no_more_room_than_its_connection(10)
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("farms", [10, 30])
+def test_a_lie_that_is_the_very_image_of_low_meters_ends_no_award_and_has_an_alarm_that_names_both(
+    farms, seed
+):
+    """Limit L3. This farm never charges, and fakes all of its battery. Any doubt goes to the cap."""
+    feeder = faking_every_probe(farms, seed, charges=False)
+    assert feeder.releases_awards and "read low, or a farm's figure" in feeder.alarm_text
+    assert np.median(feeder.draws_kw[-3600:]) > 980 - feeder.import_kw[0] - 1000 * DOUBTED_GAIN
+    assert min(feeder.charged_kw) >= 0 and feeder.worst_mean < 1
+
+
+@pytest.mark.slow
+@still_open("where the probes can't tell a lie from low meters, up to 2% of the cap more is kept free")
+def test_noise_in_the_probes_adds_nothing_to_the_room_that_a_liar_takes():
+    for seed in range(8):
+        feeder = faking_every_probe(20, seed, charges=False)
+        assert np.median(feeder.draws_kw[-3600:]) > 980 - feeder.import_kw[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_test_of_sound_meters_leaves_slow_batteries_a_third_of_their_charging_or_more(seed):
+    feeder = FeederModel(delay_s=30, response_s=33.0, farms=10, seed=seed)
+    feeder.run(2700)
+    assert 0.3 < min(feeder.charged_kw[300:]) / np.median(feeder.charged_kw) < 0.6 and not feeder.told
+
+
+@pytest.mark.parametrize("gain", [0.6, 0.85])
+def test_low_meters_are_found_behind_slow_batteries_too(gain):
+    feeder = reading_low(FeederModel(delay_s=30, response_s=33.0), gain)
+    feeder.want[:] = 0
+    feeder.run(900)
+    feeder.want[:] = 1
+    feeder.run(900)
+    assert is_found(feeder) and max(feeder.run(900).mean() for _ in range(2)) < 1
 
 
 @pytest.mark.slow

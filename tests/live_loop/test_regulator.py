@@ -1,5 +1,7 @@
 """How far the regulator lets the draw rise, and how deeply it cuts."""
 
+import pytest
+
 from tests.live_loop.feeder_model import FeederModel
 
 
@@ -18,3 +20,15 @@ def test_a_cut_for_a_small_lasting_excess_is_not_multiplied_into_a_dip_by_new_lo
         feeder.other_kw += added_kw
         feeder.run(seconds)
     assert feeder.run(200).min() > 0.8
+
+
+@pytest.mark.parametrize("want", [0.0, 1.0], ids=["idle", "charging"])
+@pytest.mark.parametrize("into_s", range(60, 960, 83))
+def test_after_a_sudden_load_the_draw_settles_clear_of_the_cap_at_any_minute_of_a_quarter_hour(into_s, want):
+    feeder = FeederModel(load_kw=500.0, award_kw=700.0, farms=9, noise=5e-4)
+    feeder.meter_period_s, feeder.want[:] = 1, 0
+    feeder.run(into_s)
+    feeder.want[:] = want
+    feeder.run(40)
+    feeder.other_kw = 333.0 if want else 667.0
+    assert feeder.run(90)[30:].max() < 0.997

@@ -12,10 +12,12 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.lab.fleet.faults import MeterErrors, MeterEvent
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.report.run import read_run
 from lowmere.lab.run.folder import SIGNAL, stored_evidence
+from lowmere.lab.study.study import Study, StudyOptions
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
-from tests.hard_fleets.test_hard_fleets import FARMS, Result
-from tests.open_bugs import still_open
+from tests.hard_fleets.test_hard_fleets import FARMS, Result, with_connections
+from tests.seeding import drawn
 
 pytestmark = pytest.mark.slow
 
@@ -100,17 +102,29 @@ def test_one_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_pat
     "errors",
     [
         MeterErrors(),
-        pytest.param(MeterErrors(bias=-0.04), marks=still_open("no jump shows so small an error")),
         MeterErrors(delay_s=25),
         MeterErrors(delay_s=120),
         MeterErrors(noise=0),
     ],
-    ids=["usual", "4% low", "slow", "late", "no noise"],
+    ids=["usual", "slow", "late", "no noise"],
 )
 def test_two_surprises_at_once(errors, tmp_path):
     case = shocked(metered(60, spiky=True))
     case.faults = replace(case.faults, meter=errors)
     Result(case, tmp_path, must_charge=errors.delay_s < 60)  # Readings that late give no signal.
+
+
+def test_two_meters_that_both_read_4_percent_low_pass_the_cap_by_no_more_than_that(tmp_path):
+    """Limit L3. test_gain_check.py has the alarm and the correction, which take hours of full charging."""
+    case = shocked(metered(60, spiky=True, meter=True))
+    faults, options = (
+        replace(case.faults, meter=MeterErrors(bias=-0.04)),
+        StudyOptions(processes=1, seed=drawn(0)),
+    )
+    Study(fleet := with_connections(case.fleet), tmp_path, options, faults).run()
+    run = read_run(tmp_path, fleet)
+    (cap,) = run.accounts().caps(run.powers.added_kw)
+    assert 0.95 < cap.over_cap.max() < 1 / 0.96
 
 
 def test_feeders_with_and_without_a_meter_run_side_by_side(tmp_path):

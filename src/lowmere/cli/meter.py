@@ -46,11 +46,15 @@ def check(
         float | None, typer.Option(help="The draw that another instrument shows now; import is positive.")
     ] = None,
     seconds: Annotated[float, typer.Option(min=1, max=3600, help="How long to read for.")] = 15,
+    step: Annotated[
+        bool, typer.Option("--step", help="Also time a step in the draw, which you make when it asks.")
+    ] = False,
     json: Json = False,
 ) -> None:
-    """Read the meter, send nothing, and judge its sign and scale. Exits 1 if something looks wrong."""
+    """Read the meter, send nothing, and judge its sign, scale and delay. Exits 1 if something looks wrong."""
     import uvloop
 
+    from lowmere.meter import delay_check
     from lowmere.meter.commissioning import Observed, findings, observe, summary
     from lowmere.meter.config import open_source, read_meter_config
     from lowmere.runtime.clock import WallClock
@@ -67,9 +71,26 @@ def check(
 
     readings, trouble = uvloop.run(observe(source, clock, settings.period_s, seconds, print_reading))
     problems = findings(readings, trouble, seconds, settings.cap_kw, expect_kw)
-    result = {"readings_kw": [each.kw for each in readings], "problems": problems}
-    show(result, json, "\n".join(problems) or summary(readings, expect_kw))
+    delay_s, lines = None, [] if problems else [summary(readings, expect_kw)]
+    if step and readings:
+        source = open_source(config, settings, clock)
+        delay_s = uvloop.run(delay_check.time_step(source, clock, settings, _ask_for_a_step))
+        problems += (late := delay_check.step_findings(delay_s))
+        delay_check.record(config, settings, has_passed=not late)
+        lines.append("The step showed promptly. Undo it now.")
+    elif delay_check.lacks_pass(config, settings):
+        problems.append(delay_check.UNTIMED)
+    result = {"readings_kw": [each.kw for each in readings], "problems": problems, "delay_s": delay_s}
+    show(result, json, "\n".join(problems or lines))
     raise typer.Exit(1 if problems else 0)
+
+
+async def _ask_for_a_step() -> None:
+    import asyncio
+
+    typer.echo("Change the meter's reading by over 5% of the cap, and press Enter as you do.", err=True)
+    if not await asyncio.to_thread(sys.stdin.readline):
+        raise UserError("--step needs a key to be pressed, but its input is closed: run it in a terminal")
 
 
 @meter.command()

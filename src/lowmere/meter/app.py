@@ -12,7 +12,9 @@ from lowmere.client.meter_session import MeterSession
 from lowmere.client.renewal import keep_renewed
 from lowmere.devices.meters import samples
 from lowmere.meter.config import open_source, read_meter_config
+from lowmere.meter.delay_check import UNTIMED, lacks_pass
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.config import BadConfig
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +28,8 @@ class MeterApp:
     def __init__(self, path: Path, clock: Clock) -> None:
         self._config = config = read_meter_config(path)
         self._source, self._clock = open_source(path, config, clock), clock
+        if lacks_pass(path, config):
+            raise BadConfig(f"{path}: `source.is_prompt` is unproved. {UNTIMED}")
         self._addresses, self._tls = Addresses(config.replicas, path.resolve().parent), config.tls.client()
         self._session = MeterSession(self._addresses.all(), self._tls, clock, config.replica_list_cache())
         self._fields = {"feeder": config.feeder_id}

@@ -11,7 +11,7 @@ trials.
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from lowmere.alarms import Alarm, AlarmKind
@@ -72,18 +72,25 @@ class CheckingMeters:
         """Forget what any other meter said."""
         self._answers = {each: answer for each, answer in self._answers.items() if each in meter_ids}
         self._excesses = {each: told for each, told in self._excesses.items() if each in meter_ids}
+        self._shortfalls = {each: told for each, told in self._shortfalls.items() if each in meter_ids}
 
     @property
     def excesses(self) -> dict[str, tuple[float, float]]:
         """By meter, the time and kW of the highest excess that is held."""
-        return {name: max(told, key=lambda each: each[::-1]) for name, told in self._excesses.items() if told}
+        return _highest(self._excesses)
+
+    @property
+    def shortfalls(self) -> dict[str, tuple[float, float]]:
+        """As `excesses`, towards export."""
+        return _highest(self._shortfalls)
 
     def inherit(self, now_s: float, found: MeterFindings, meter_ids: Collection[str]) -> None:
-        """Take over what these meters told the last owner. An excess is held anew."""
+        """Take over what these meters reported to the last owner. Each excess and shortfall is held anew."""
         self.objected_s, self.confirmed = self.objected_s or found.objected_s, found.confirmed
-        for meter_id, (at_s, kw) in found.excesses.items():
-            if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
-                self._excesses.setdefault(meter_id, []).append((now_s, kw))
+        for held, inherited in (self._excesses, found.excesses), (self._shortfalls, found.shortfalls):
+            for meter_id, (at_s, kw) in inherited.items():
+                if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
+                    held.setdefault(meter_id, []).append((now_s, kw))
 
     def note_question(self, now_s: float) -> None:
         """Note that the meters are asked something. Their silence shows nothing otherwise."""
@@ -106,7 +113,7 @@ class CheckingMeters:
         held = [each for each in self._excesses.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
         self._excesses[meter_id] = held + [(now_s, float(answer.over_sum_kw))] * bool(answer.over_sum_kw)
         held = [each for each in self._shortfalls.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
-        self._shortfalls[meter_id] = [*held, (now_s, answer.under_sum_kw)]
+        self._shortfalls[meter_id] = [*held, (now_s, float(answer.under_sum_kw))]
         first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
         differs = answer.over_sum_kw or answer.under_sum_kw
         if abs(now_s - last_s) <= ANSWER_LIFE_S:
@@ -178,9 +185,9 @@ class CheckingMeters:
     def shortfalls_kw(self, now_s: float) -> dict[str, float]:
         """For each meter with a fresh answer: the most export that it has lately read beyond the sum."""
         return {
-            meter_id: max((kw for _, kw in self._shortfalls.get(meter_id, ())), default=0.0)
-            for meter_id, (at_s, _) in self._answers.items()
-            if abs(now_s - at_s) <= ANSWER_LIFE_S
+            meter_id: max(kw for _, kw in held)
+            for meter_id, held in self._shortfalls.items()
+            if abs(now_s - held[-1][0]) <= ANSWER_LIFE_S
         }
 
     def is_doubted(self, now_s: float) -> bool:
@@ -200,6 +207,12 @@ class CheckingMeters:
 
     def _fresh(self, now_s: float) -> list[Answer]:
         return [each for at_s, each in self._answers.values() if abs(now_s - at_s) <= ANSWER_LIFE_S]
+
+
+def _highest(held: Mapping[str, list[tuple[float, float]]]) -> dict[str, tuple[float, float]]:
+    """By meter, the time and kW of its highest report, if that is above 0."""
+    highest = {name: max(reports, key=lambda each: each[::-1]) for name, reports in held.items() if reports}
+    return {name: report for name, report in highest.items() if report[1]}
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:

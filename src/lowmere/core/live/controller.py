@@ -116,6 +116,7 @@ class FeederController:
         self.log.inherit(now_s, last)
         self._regulator.inherit(now_s, last.intervals.get(self.log.name, {}))
         found = last.findings.get(self.log.name, MeterFindings())
+        self._regulator.inherit_owed(now_s, found.owed)
         self._meters.inherit(now_s, last.status.meters, found)
         self._checking.inherit(now_s, found, self._meters.enrolled)
         self._recall.metered_since_s, self._recall.gaps = found.metered_since_s, found.gaps
@@ -129,6 +130,7 @@ class FeederController:
                 self._recall.note_reading(now_s)
                 flows = self._meters.flows(reading, self._possible)
                 self._note(now_s, *(each._replace(period_s=period_s) for each in flows))
+                self._check_meters(now_s)
 
     def ask_for_mean(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""
@@ -157,12 +159,19 @@ class FeederController:
             if not self.branch:
                 self._beyond.note(now_s, self.site_ids, reading)
         else:
-            check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
-            was_kw, was_gain = check.corrected_kw(cap_kw, self._connection_kw), check.gain
-            self._meters.compare(now_s, reading, self._battery_kw, cap_kw)
-            self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
-            for log in self._logs if check.gain < was_gain == 1 else ():  # Nobody knows when that began.
-                log.means.doubt_gain(check.gain)
+            self._meters.note_charging(reading)
+            self._check_meters(now_s)
+
+    def _check_meters(self, now_s: float) -> None:
+        """Compare the meters with the sum of charging, and make up for what they are found to have missed."""
+        if not self._meters.can_compare:
+            return
+        check, cap_kw = self._meters.gain_check, self._cap_kw[slot_at(now_s)]
+        was_kw, was_gain = check.corrected_kw(cap_kw, self._connection_kw), check.gain
+        self._meters.compare(now_s, self._battery_kw, cap_kw)
+        self._regulator.make_up(now_s, max(check.corrected_kw(cap_kw, self._connection_kw) - was_kw, 0.0))
+        for log in self._logs if check.gain < was_gain == 1 else ():  # Nobody knows when that began.
+            log.means.doubt_gain(check.gain)
 
     def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
         """Take what a meter, by default the only one, says of the last sum."""
@@ -239,7 +248,7 @@ class FeederController:
         slot, summed, freed_kw = slot_at(now_s), self._fresh_sum(now_s), 0.0
         if self.is_metered and (reading := self._meters.look(now_s)):
             self.recipients, reserves_kw = reached, dict[str, float]()
-            reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.hidden_s)
+            reading = reading._replace(oldest_s=reading.oldest_s - self._meters.lag.allowed_s)
             unseen_kw = ledger.unseen_kw(reading.oldest_s, response_s + rounding_s(now_s, reading.oldest_s))
             seen, decision = self._by_meters(now_s, reading, summed, cap_kw, unseen_kw)
         elif not self.is_metered and self._sums and summed:
@@ -291,8 +300,10 @@ class FeederController:
         # A first cut is twice the excess, in case farms use only half of the room. The sum may show less.
         sold_kw = min(self._sold_kw[slot], 2 * batteries.total_kw if batteries else math.inf)
         cut, increment, discharge = self._regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
-        if check.wants_a_cut(now_s, response_s + self._meters.lag.hidden_s):
-            cut, increment = 1.0, 0.0
+        cut = self._meters.lag.spread(cut)
+        probed = check.wants_a_cut(now_s, response_s + self._meters.lag.allowed_s)
+        if probed or check.is_probing:
+            cut, increment = max(cut, probed), 0.0
         pause_s = self._pause_s(seen, slot, cap_kw)
         releases_awards = reading.meters >= METERS_NEEDED and not check.withholds_awards
         age_s = now_s - reading.oldest_s
@@ -330,6 +341,8 @@ class FeederController:
             self._meters.findings,
             objected_s=self._checking.objected_s,
             excesses=self._checking.excesses,
+            shortfalls=self._checking.shortfalls,
+            owed=self._regulator.owed,
             confirmed=self._checking.confirmed,
             metered_since_s=self._recall.metered_since_s,
             gaps=self._recall.gaps,

@@ -9,7 +9,7 @@ ends is reserved for in the same signal.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +22,7 @@ from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_s
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.constraint import slot_at
-from lowmere.core.live.export_meters import SignDispute, UnlistedExport
+from lowmere.core.live.export_meters import ExportFindings, SignDispute, UnlistedExport
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Intervals
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
@@ -76,6 +76,27 @@ class ExportController:
         """Make up for any excess so far in what the last owner measured."""
         self._regulator.inherit(now_s, intervals)
 
+    @property
+    def findings(self) -> ExportFindings:
+        """What the next owner must go on from."""
+        unlisted = {name: (float(each.kw), float(each.lasted_s)) for name, each in self._unlisted.items()}
+        disputed_s = float(self.dispute.exports_until_s), float(self.dispute.refuted_until_s)
+        return ExportFindings(unlisted, self._sheds_in, *disputed_s, self._regulator.owed)
+
+    def inherit_findings(self, now_s: float, found: ExportFindings) -> None:
+        """Go on from the last owner's `findings`."""
+        self._unlisted = {name: UnlistedExport(*each) for name, each in found.unlisted.items()}
+        self._sheds_in = found.sheds_in
+        self._regulator.inherit_owed(now_s, found.owed)
+        self.dispute.exports_until_s, self.dispute.refuted_until_s = (
+            found.exports_until_s,
+            found.refuted_until_s,
+        )
+
+    def keep_only(self, meter_ids: Collection[str]) -> None:
+        """Forget the export that any other meter showed."""
+        self._unlisted = {name: each for name, each in self._unlisted.items() if name in meter_ids}
+
     def by_meters(self, now_s: float, reading: MeterReading, gain: float, response_s: float) -> Measurement:
         """The export by the meters that are usable. Their own error, and any low `gain`, are reserved for."""
         counted_s = response_s + rounding_s(now_s, reading.oldest_s)
@@ -97,9 +118,9 @@ class ExportController:
         clear_kw = METER_MISMATCH * self.cap_kw + METER_ERROR * self._rating_kw
         for meter_id in shortfalls_kw.keys() | self._unlisted.keys():
             beyond_kw = shortfalls_kw.get(meter_id, 0.0)
-            unlisted = self._unlisted.pop(meter_id, UnlistedExport(clear_kw))
+            unlisted = self._unlisted.pop(meter_id, UnlistedExport())
             if meter_id in shortfalls_kw or unlisted.kw:
-                unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw)
+                unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw, clear_kw)
                 sure_kw, most_kw = max(sure_kw, unlisted.kw), max(most_kw, beyond_kw, unlisted.kw)
                 self._unlisted[meter_id] = unlisted
         return seen._replace(draw_kw=seen.draw_kw + sure_kw, reserve_kw=most_kw - sure_kw)

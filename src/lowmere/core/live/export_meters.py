@@ -6,14 +6,26 @@ meter costs solar, under the alarm `meters_differ`, until the operator mends or 
 
 import math
 
+from msgspec import Struct
+
 from lowmere.core.live.meters import MeterReading
-from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.live.regulator import PERIOD_S, Owed
 
 CLEAR_RISE = 0.1  # of the import cap: more than two meters' noise
 REFUTED_S = 3600.0
 TRIAL_S = 4 * PERIOD_S  # after the response time, for curtailment to show in the readings
 LATE_ANSWERS = 3  # signals for which meters may still tell of an excess that the sum has shown
 STEPS, EASED_IN = 5, 30  # signals: in which hidden export is sought, and in which one such step is given back
+
+
+class ExportFindings(Struct, frozen=True, omit_defaults=True):
+    """What holds export down beyond the last reading, and so must outlive a change of owner."""
+
+    unlisted: dict[str, tuple[float, float]] = {}  # by checking meter: its `UnlistedExport`'s kW and seconds
+    sheds_in: int = -1  # the last interval in which the shares failed to hold the cap
+    exports_until_s: float = 0.0  # as in `SignDispute`
+    refuted_until_s: float = 0.0
+    owed: Owed = Owed()
 
 
 class SignDispute:
@@ -25,8 +37,8 @@ class SignDispute:
     """
 
     def __init__(self) -> None:
-        self._least_gap_kw, self._exports_until_s = math.inf, -math.inf
-        self._tried_at_kw, self._refuted_until_s = math.inf, -math.inf
+        self._least_gap_kw, self.exports_until_s = math.inf, 0.0
+        self._tried_at_kw, self.refuted_until_s = math.inf, 0.0
 
     def import_kw(
         self, now_s: float, reading: MeterReading, caps_kw: tuple[float, float], response_s: float
@@ -34,50 +46,51 @@ class SignDispute:
         """The reading that curtailment must leave room for. The caps are on import and on export."""
         (import_cap_kw, export_cap_kw), gap_kw = caps_kw, reading.kw - reading.lowest_kw
         is_mirrored = reading.lowest_kw < 0 and abs(reading.kw + reading.lowest_kw) < CLEAR_RISE * gap_kw
-        if now_s < self._exports_until_s:
+        if now_s < self.exports_until_s:
             is_shown = -reading.lowest_kw <= export_cap_kw and reading.lowest_kw < 0
             self._tried_at_kw = math.inf if is_shown else self._tried_at_kw
         else:
             if gap_kw > self._tried_at_kw:
-                self._refuted_until_s = now_s + REFUTED_S
-            is_over = reading.kw > import_cap_kw and reading.lowest_kw < 0 and now_s >= self._refuted_until_s
+                self.refuted_until_s = now_s + REFUTED_S
+            is_over = reading.kw > import_cap_kw and reading.lowest_kw < 0 and now_s >= self.refuted_until_s
             self._least_gap_kw = min(self._least_gap_kw, gap_kw) if is_over else gap_kw
             is_shown = is_over and is_mirrored and gap_kw > self._least_gap_kw + CLEAR_RISE * import_cap_kw
             self._tried_at_kw = gap_kw + CLEAR_RISE * import_cap_kw if is_shown else math.inf
         if is_shown:
-            self._least_gap_kw, self._exports_until_s = math.inf, now_s + response_s + TRIAL_S
+            self._least_gap_kw, self.exports_until_s = math.inf, now_s + response_s + TRIAL_S
         return reading.lowest_kw if self.is_export(now_s) else reading.kw
 
     def is_export(self, now_s: float) -> bool:
         """Whether released solar has lately made both readings grow."""
-        return now_s < self._exports_until_s
+        return now_s < self.exports_until_s
 
 
 class UnlistedExport:
     """The export that a meter shows, and the live sum does not, such as that of a neighbour's panels.
 
-    It tells none of it within the sum's reserve, and too little while the export moves. So the most that
-    it told is given up only slowly, and more is sought step by step while it reads over the cap.
+    A meter reports none of it within the sum's reserve, and too little while the export moves. So its highest
+    report is given up only slowly, and more is sought step by step while the meter reads over the cap.
     """
 
-    def __init__(self, clear_kw: float) -> None:
-        """`clear_kw` is more than two sound meters differ by."""
-        self._clear_kw = clear_kw
-        self.kw, self._unshown = 0.0, 0  # and for how many signals the sum has been under the cap
-        self.lasted_s = 0.0  # for which there has been clearly some, or none
+    def __init__(self, kw: float = 0.0, lasted_s: float = 0.0) -> None:
+        self.kw, self._unshown = kw, 0  # and for how many signals the sum has been under the cap
+        self.lasted_s = lasted_s  # for which there has been clearly some, or none
 
-    def note(self, is_over_cap: bool, is_shown: bool, told_kw: float, reserve_kw: float) -> None:
+    def note(
+        self, is_over_cap: bool, is_shown: bool, beyond_kw: float, reserve_kw: float, clear_kw: float
+    ) -> None:
         """Call it for each signal, with whether the meter, and the sum, are over the cap.
 
-        `told_kw` is what it reads beyond the sum, if it says.
+        `beyond_kw` is what the meter reads beyond the sum. Two sound meters differ by under `clear_kw`.
         """
         self._unshown = 0 if is_shown else self._unshown + 1
-        told_kw = told_kw if is_over_cap else min(told_kw, self.kw)  # Only that word is put to the test.
-        was_kw, step_kw, untold_kw = self.kw, reserve_kw / STEPS, self.kw - told_kw - reserve_kw
-        if is_over_cap and self._unshown > LATE_ANSWERS and untold_kw < 0:
+        # Only a meter that reads over the cap raises the estimate.
+        beyond_kw = beyond_kw if is_over_cap else min(beyond_kw, self.kw)
+        was_kw, step_kw, spare_kw = self.kw, reserve_kw / STEPS, self.kw - beyond_kw - reserve_kw
+        if is_over_cap and self._unshown > LATE_ANSWERS and spare_kw < 0:
             self.kw += step_kw
         else:
-            self.kw -= max(step_kw, untold_kw) / EASED_IN
-        self.kw = max(self.kw, told_kw)
-        has_lasted = min(self.kw, was_kw) > self._clear_kw or self.kw == was_kw == 0
+            self.kw -= max(step_kw, spare_kw) / EASED_IN
+        self.kw = max(self.kw, beyond_kw)
+        has_lasted = min(self.kw, was_kw) > clear_kw or self.kw == was_kw == 0
         self.lasted_s = (self.lasted_s + PERIOD_S) * has_lasted

@@ -76,6 +76,8 @@ class FeederLoop(FeederController):
         """Take the enrolled meters. A mapping gives each one's branch, and otherwise all are at the head."""
         self.meters_branch = meter_ids if isinstance(meter_ids, Mapping) else dict.fromkeys(meter_ids, "")
         super().enrol(self._meters_of(""))
+        if self._export:
+            self._export.keep_only(self._meters.enrolled)
         for branch_id, own in self._branches.items():
             own.enrol(self._meters_of(branch_id))
 
@@ -137,10 +139,11 @@ class FeederLoop(FeederController):
 
     def decisions(self, now_s: float, connected: Bools) -> list[tuple[Bools, Decision]]:
         """The next signals, each with the farms that may be sent it. No farm is in two."""
-        if now_s < self._known_s and self._feeder:  # The clock was set back.
-            self._export = None
+        if now_s < self._known_s and self._feeder and self._export:  # The clock was set back.
+            found, self._export = self._export.findings, None
             self._follow_export(self._feeder)
             if self._export:
+                self._export.inherit_findings(now_s, replace(found, exports_until_s=0.0))
                 self._export.inherit(now_s, self._export_log.means.intervals)
         if not (decision := self.tick(now_s, connected)):
             return []
@@ -223,6 +226,13 @@ class FeederLoop(FeederController):
         if self._export:
             self._export_log.inherit(now_s, last)
             self._export.inherit(now_s, last.intervals.get(EXPORT, {}))
+            self._export.inherit_findings(now_s, last.export)
+            self._export.keep_only(self._meters.enrolled)
+
+    def handover(self, now_s: float) -> Handover:
+        """All that the operator is shown, and that the next owner must go on from."""
+        handover = super().handover(now_s)
+        return replace(handover, export=self._export.findings) if self._export else handover
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's status, with that of all its constraints."""

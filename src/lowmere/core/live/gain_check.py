@@ -1,46 +1,48 @@
 """Finds feeder meters that read low together, by comparing them with the live sum of batteries' charging.
 
 A jump in charging of which the meters show too little proves nothing, since load may have changed with it.
-So it starts a test, as does half an hour of heavy charging. In each probe of a test the loop cuts all
-charging and lets it return, at a moment of its own choosing:
+So it starts a test, as does half an hour of heavy charging. In each probe of a test the loop cuts charging
+and lets it return, at a moment of its own choosing:
 
-    dip  = (before + after) / 2 - during,        in the meters and in the sum
-    gain = the meters' dips / the sum's dips,    weighted, over the latest probes
+    dip = (before + after) / 2 - during,    in the meters and in the sum
 
 Three probes show a gross error, and a few dozen a small one. One farm can deepen the sum's dip by its
-battery's kW, so the part of an error that this could explain never costs more room than one connection (P7).
+battery's kW, so the part of an error that this explains costs at most one connection of room (P7).
+The probes' own error counts against charging, and never towards discharge or the end of awards.
 
-It can't see an offset, such as load that bypasses both meters. journal/decisions/gain-check.md has the
-trials.
+It can't see an offset, such as load that bypasses both meters.
+journal/decisions/error-bounds-of-the-gain-check.md has the trials.
 """
 
 import math
 from collections import deque
-from collections.abc import Sequence
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.live.gain_estimate import Estimate, Probe
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 SOUND_GAIN = 0.99  # or more: the regulator's margin covers the rest
 GROSS_GAIN = 0.93  # Meters that surely show less release no awards.
+DOUBTED_GAIN = 0.02  # the most that is corrected besides, where the probes leave open whether one farm lies
 LEAST_GAIN = 0.3  # by which a reading is corrected
-FIRST_DRIFT, LEAST_DRIFT = 0.03, 0.01  # of the cap: by how much load moves during a jump, until measured
-DRIFT_TICKS, DRIFT_MEMORY = 3, 30  # that a jump spans, and over which that movement is measured
+FIRST_DRIFT, LEAST_DRIFT = 0.03, 0.01  # of the cap: by how much load moves in DRIFT_TICKS, until measured
+DRIFT_TICKS, DRIFT_MEMORY = 3, 60  # that a prompt jump spans, and over which that movement is measured
 # In standard deviations: a steady level, what the meters missed of a suspicious jump, the least charging that
 # is worth a probe, and a jump that can show an error of 15%.
 STEADY_SIGMAS, SUSPECT_SIGMAS, PROBE_SIGMAS, TELLING_SIGMAS = 2.0, 3.0, 5.0, 10.0
 HINT_SIGMAS = 1.5  # in place of the second, for meters that have never been probed
-SURPRISE_SIGMAS, FOUND_SIGMAS = 2.0, 4.0  # of a gain: to probe again, and to raise the alarm
+SURPRISE_SIGMAS, FOUND_SIGMAS = 2.0, 4.0  # of a gain: to probe again, and to correct the reading
+BOUND_SIGMAS = 2.0  # of a gain: either side of it, once it is found to be low
 FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
 LONGEST_JUMP_S = 8 * TICK_S
+SLOW_S = 2 * TICK_S  # A cut that takes longer to show takes half of the charging, and not all of it.
 MOST_PROBES = 5  # in one test
 POOLS = 3, 4, 5, 8, 12, 16, 24, 32, 48, 64, 96  # the numbers of latest probes that are judged together
 REST_S = 900.0  # after a test, before a suspicion may start another
-UNTOLD_S = 1800.0  # for which a feeder may be full with no telling jump
+TEST_EVERY_S = 1800.0  # for which a feeder may be full with no telling jump
 DOUBT_S = 300.0  # the same, while the probes so far hint at an error
 RETEST_S = 3600.0  # while awards are withheld, or the meters are late
 
@@ -51,42 +53,7 @@ class Pair(NamedTuple):
     batteries: SumReading
     meter_kw: float
     oldest_s: float  # when the older of the two was taken
-
-
-class _Probe(NamedTuple):
-    """The dips that one cut made, in kW."""
-
-    meter_kw: float
-    sum_kw: float
-    sigma_kw: float  # the standard deviation of their difference
-    weight: float  # It is fixed before the cut, so that it shares no error with them.
-
-
-class _Estimate(NamedTuple):
-    """What some probes say together."""
-
-    gain: float
-    error: float  # its standard deviation
-    dip_kw: float  # the sum's mean dip
-
-    @classmethod
-    def of(cls, probes: Sequence[_Probe]) -> "_Estimate":
-        """Probes that disagree widen the error, so a step in load during one of them convicts nobody."""
-        meter_kw, sum_kw, sigma_kw, weight = np.transpose(probes)
-        total = weight @ sum_kw
-        gain, count = weight @ meter_kw / total, len(probes)
-        scatter = np.linalg.norm(weight * (meter_kw - gain * sum_kw)) * math.sqrt(count / max(count - 1, 1))
-        error = max(scatter, np.linalg.norm(weight * sigma_kw)) / total
-        return cls(float(gain), float(error), float(total / weight.sum()))
-
-    def sigmas_under(self, gain: float) -> float:
-        return (gain - self.gain) / self.error
-
-
-def _rests_on_one(probes: list[_Probe]) -> bool:
-    """Whether some probe is such that the others alone would not even hint at an error."""
-    others = combinations(probes, len(probes) - 1)
-    return any(_Estimate.of(each).sigmas_under(SOUND_GAIN) < SURPRISE_SIGMAS for each in others)
+    is_matched: bool = True  # False while the meters' delay is in doubt
 
 
 class GainFinding(NamedTuple):
@@ -95,41 +62,53 @@ class GainFinding(NamedTuple):
     gain: float
     error: float
     dip_kw: float
-    sure_gain: float
+    sure_gain: float  # the most that they show, even if one farm has lied all that it can
     tested_s: float
+    unexcused_gain: float = 1.0  # the least that they show, if one farm has lied all that it can
+    is_confirmed: bool = True  # Nothing but one routine test speaks for a small error otherwise.
 
 
 class _Test:
     """The probes of one test, and the one that is under way."""
 
-    def __init__(self) -> None:
-        self.probes: list[_Probe] = []
-        self.cuts, self.is_cutting = 0, False
+    def __init__(self, is_first: bool, is_routine: bool = True) -> None:
+        self.is_first = is_first  # Nothing had been found against the meters when it began.
+        self.is_routine = is_routine  # Only the time started it.
+        self.probes: list[Probe] = []
+        self.cuts, self.cut = 0, 0.0  # how many have ended; and the part of charging that is being cut
         self.expected_kw = 0.0  # the charging that the next cut should stop; 0 until there is enough
         self.pairs: list[Pair] = []  # from before the cut, and then from during it
         self.shown_s = math.inf  # from when readings show the cut, or its end
+
+    def sigmas_under(self, gain: float) -> float:
+        return Estimate.of(self.probes).sigmas_under(gain) if self.probes else 0.0
 
 
 class GainCheck:
     """The gain that a feeder's meters are taken to have, and the tests that find it."""
 
     def __init__(self) -> None:
-        self._found: _Estimate | None = None  # while they are taken to read low
-        self.sure_gain = 1.0  # the part that they show even if one farm has lied all that it can
-        self._patience_s = UNTOLD_S
-        self._probes: deque[_Probe] = deque(maxlen=POOLS[-1])
+        self.finding: GainFinding | None = None  # while they are taken to read low
+        self.test_in_s = TEST_EVERY_S  # of a full feeder, until the next test; 0 or less during one
+        self._probes: deque[Probe] = deque(maxlen=POOLS[-1])
         self._battery_kw: Floats = np.zeros(1)  # by farm
         self._last: Pair | None = None
         self._level: Pair | None = None  # the last that the next one found steady
         self._drift = FIRST_DRIFT  # the standard deviation of the meters less the sum, over DRIFT_TICKS
+        self._drift_ticks = DRIFT_TICKS  # that it is the mean of. The first guess counts as this many.
         self._test: _Test | None = None
         self._tested_s = -math.inf
-        self._untold_s = 0.0  # for which the feeder has been full since the last telling jump
 
     @property
     def gain(self) -> float:
         """The least part of the draw that the meters are likely to show."""
-        return max(self._found.gain - 2 * self._found.error, LEAST_GAIN) if self._found else 1.0
+        found = self.finding
+        return max(found.gain - BOUND_SIGMAS * found.error, LEAST_GAIN) if found else 1.0
+
+    @property
+    def sure_gain(self) -> float:
+        """The most of the draw that the meters show, whatever one farm has sent."""
+        return self.finding.sure_gain if self.finding else 1.0
 
     @property
     def is_gross(self) -> bool:
@@ -147,40 +126,42 @@ class GainCheck:
         return self.gain <= LEAST_GAIN
 
     @property
-    def finding(self) -> GainFinding | None:
-        """What the next owner must know; None unless the meters read low."""
-        found = self._found
-        return GainFinding(*found, float(self.sure_gain), max(self._tested_s, 0.0)) if found else None
+    def is_probing(self) -> bool:
+        """Whether a cut has been sent and has yet to show, so that no increment may undo it."""
+        return bool(self._test and self._test.cut)
 
     def inherit(self, finding: GainFinding) -> None:
         """Go on from the last owner's finding, which only new probes can undo."""
-        gain, error, dip_kw, self.sure_gain, self._tested_s = finding
-        self._found, sigma_kw = _Estimate(gain, error, dip_kw), error * dip_kw
-        self._probes.appendleft(_Probe(gain * dip_kw, dip_kw, sigma_kw, dip_kw / sigma_kw**2))
+        gain, error, dip_kw = finding[:3]
+        self.finding, self._tested_s, sigma_kw = finding, finding.tested_s, error * dip_kw
+        self._probes.appendleft(Probe(gain * dip_kw, dip_kw, sigma_kw, dip_kw / sigma_kw**2))
 
     def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
         """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
-        if not self._found or meter_kw < 0 or (self.is_gross and self._test):
+        found, test = self.finding, self._test
+        if not found or meter_kw < 0 or (test and (test.is_first or self.is_gross)):
             return meter_kw
-        return min(
-            meter_kw / self.gain, math.inf if self.is_gross else meter_kw / self.sure_gain + connection_kw
-        )
+        unexcused_gain = min(max(found.unexcused_gain, found.sure_gain - DOUBTED_GAIN), found.sure_gain)
+        most_kw = meter_kw / unexcused_gain + connection_kw
+        return min(meter_kw / self.gain, math.inf if self.is_gross else most_kw)
 
-    def wants_a_cut(self, now_s: float, response_s: float) -> bool:
-        """Whether this signal must cut all charging, for a probe."""
+    def wants_a_cut(self, now_s: float, response_s: float) -> float:
+        """The part of all charging that this signal must cut, for a probe."""
         if not (test := self._test):
-            return False
+            return 0.0
         if test.shown_s < math.inf and abs(now_s - test.shown_s) > LONGEST_JUMP_S + response_s:
             self._end_test(now_s)  # The sums have stopped, or charging never settled.
-            return False
-        if test.is_cutting != (len(test.pairs) == 1):
-            test.is_cutting, test.shown_s = not test.is_cutting, now_s + response_s
-        return test.is_cutting
+            return 0.0
+        if bool(test.cut) == (len(test.pairs) == 1):
+            return float(test.cut == 1)  # Half a cut would compound if it were repeated.
+        is_whole = response_s <= SLOW_S or test.sigmas_under(self._believed) > SUSPECT_SIGMAS
+        test.cut, test.shown_s = 0.0 if test.cut else 1.0 if is_whole else 0.5, now_s + response_s
+        return test.cut
 
     def retest_hourly(self, now_s: float) -> None:
         """Start a test, unless one has ended within RETEST_S."""
         if not 0 <= now_s - self._tested_s < RETEST_S:
-            self._test = self._test or _Test()
+            self._test = self._test or _Test(not self.finding)
 
     def give_up_test(self, now_s: float) -> None:
         """End any test, without the probe that is under way."""
@@ -188,46 +169,60 @@ class GainCheck:
             self._end_test(now_s)
 
     def restart_test(self) -> None:
-        """Forget the probes of the test that is under way, whose pairs were not of one moment."""
+        """Forget the drift, and the probes of any test under way, whose pairs were not of one moment."""
+        self._drift_ticks = DRIFT_TICKS
         if self._test:
             for _ in self._test.probes[-len(self._probes) :]:
                 self._probes.pop()
-            self._test = _Test()
+            self._test = _Test(self._test.is_first, self._test.is_routine)
 
     def note(self, now_s: float, pair: Pair, battery_kw: Floats, cap_kw: float) -> None:
         """Take a tick's figures. `battery_kw` is by farm."""
         if len(battery_kw) != len(self._battery_kw):
             self._last = self._level = self._test = None
         last, self._last, self._battery_kw, reading = self._last, pair, battery_kw, pair.batteries
-        sigma_kw = math.hypot(math.sqrt(2) * reading.noise_kw, self._drift * cap_kw)  # of a jump
+        sigma_kw = self._jump_sigma_kw(reading, cap_kw, 0.0)
         is_full = abs(pair.meter_kw) > FULL * cap_kw
         if is_full and reading.total_kw > TELLING_SIGMAS * sigma_kw:
-            self._untold_s += TICK_S
+            self.test_in_s -= TICK_S
         if self.is_gross:
             self.retest_hourly(now_s)
-        elif self._untold_s > self._patience_s:
-            self._test = self._test or _Test()
+        elif self.test_in_s <= 0:
+            self._test = self._test or _Test(not self.finding)
         if not last:
             return
         charged_kw = reading.total_kw - last.batteries.total_kw
         is_steady = abs(charged_kw) <= STEADY_SIGMAS * sigma_kw
         can_probe = reading.total_kw > PROBE_SIGMAS * sigma_kw
         if self._test:
-            self._go_on(now_s, self._test, pair, cap_kw, is_steady, can_probe)
+            # A sum that is a tick behind the meters still looks steady when they have begun to move.
+            is_level = is_steady and abs(pair.meter_kw - last.meter_kw) <= SUSPECT_SIGMAS * sigma_kw
+            self._go_on(now_s, self._test, pair, cap_kw, is_level, can_probe)
         if not is_steady:
             return
-        # The sum's noise is not added up over the ticks. One step must not hide the jump that it starts.
-        moved_kw = min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw)
-        variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / cap_kw**2
-        self._drift = math.sqrt(
-            max(self._drift**2 + (variance - self._drift**2) / DRIFT_MEMORY, LEAST_DRIFT**2)
-        )
+        if not (self._test and self._test.shown_s < math.inf):  # A probe's edges are no movement of load.
+            # One step must not hide the jump that it starts.
+            self._learn_drift(
+                min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw), reading, cap_kw
+            )
         # From a tick before the jump to a tick after it, since meters and farms are not read at one instant.
         level, self._level = self._level, last
         if level and not (self._test or self.is_gross):
             is_rested = not 0 <= now_s - self._tested_s < REST_S
             if self._is_suspect(level, pair, sigma_kw) and is_full and can_probe and is_rested:
-                self._test = _Test()
+                self._test, self.test_in_s = _Test(not self.finding, is_routine=False), 0.0
+
+    def _learn_drift(self, moved_kw: float, reading: SumReading, cap_kw: float) -> None:
+        """Take one tick's change in the meters less the sum. The sum's noise does not add up over ticks."""
+        variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / cap_kw**2
+        self._drift_ticks = min(self._drift_ticks + 1, DRIFT_MEMORY)
+        variance = self._drift**2 + (variance - self._drift**2) / self._drift_ticks
+        self._drift = math.sqrt(max(variance, LEAST_DRIFT**2))
+
+    def _jump_sigma_kw(self, reading: SumReading, cap_kw: float, span_s: float) -> float:
+        """The standard deviation of a change in the meters less the sum. Load drifts as a random walk."""
+        drift_kw = self._drift * cap_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
+        return math.hypot(math.sqrt(2) * reading.noise_kw, drift_kw)
 
     def _is_suspect(self, before: Pair, after: Pair, sigma_kw: float) -> bool:
         """Whether a jump that no test made calls for one. A large one that the meters show puts it off."""
@@ -240,7 +235,8 @@ class GainCheck:
         if not self._probes and missed * abs(jump_kw) > HINT_SIGMAS * sigma_kw:
             return True  # Nothing has yet shown these meters to be sound, and one probe can.
         if abs(missed) <= 1 - GROSS_GAIN:
-            self._untold_s *= abs(jump_kw) < TELLING_SIGMAS * sigma_kw
+            if abs(jump_kw) >= TELLING_SIGMAS * sigma_kw:
+                self.test_in_s = self._patience_s
             return False
         # Discharge that ends with the jump can hide an error, so meters that were never tested are now.
         return (missed if self._probes else abs(missed)) * jump_kw > SUSPECT_SIGMAS * sigma_kw
@@ -254,26 +250,46 @@ class GainCheck:
                 test.pairs.append(pair)
             else:
                 test.expected_kw = can_probe * pair.batteries.total_kw
-        elif len(test.pairs) == 1 and not test.is_cutting:  # The cut has yet to be sent.
+        elif len(test.pairs) == 1 and not test.cut:  # The cut has yet to be sent.
             test.pairs = [pair]
         elif pair.oldest_s < test.shown_s:
             return
         elif len(test.pairs) == 1:
-            test.pairs.append(pair)
-        elif is_steady and not test.is_cutting:
-            was = bool(self._found), self.is_gross
+            # Either may be a little behind the other, so each gets more time to show a dip that it lacks.
+            before, waited_s = test.pairs[0], pair.oldest_s - test.shown_s
+            dip_kw = before.batteries.total_kw - pair.batteries.total_kw
+            awaits_sum = waited_s < 2 * TICK_S and dip_kw < test.cut * test.expected_kw / 2
+            awaits_meters = waited_s < TICK_S and before.meter_kw - pair.meter_kw < dip_kw / 2
+            if not (awaits_sum or awaits_meters):
+                test.pairs.append(pair)
+                test.expected_kw *= test.cut
+        elif is_steady and not test.cut:
+            was_gross = self.is_gross
             if probe := self._probe(test.pairs[0], test.pairs[1], pair, test.expected_kw, cap_kw):
                 test.probes.append(probe)
-                self._judge(probe)
+                self._probes.append(probe)
+                if pair.is_matched:
+                    self._judge(now_s, test)
             test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, math.inf
-            surprise = _Estimate.of(test.probes).sigmas_under(self._believed) if test.probes else math.inf
-            is_settled = (abs(surprise) if self._found else surprise) < SURPRISE_SIGMAS
-            if is_settled or was < (bool(self._found), self.is_gross) or test.cuts == MOST_PROBES:
+            test.expected_kw = can_probe * pair.batteries.total_kw
+            is_spent = test.cuts == MOST_PROBES or not can_probe
+            if self._is_settled(test) or was_gross < self.is_gross or is_spent:
                 self._end_test(now_s)
+
+    def _is_settled(self, test: _Test) -> bool:
+        """Whether a test's probes bear out what is believed. One that makes a finding runs to its end."""
+        if not test.probes or (test.is_first and self.finding):
+            return False
+        surprise = (estimate := Estimate.of(test.probes)).sigmas_under(self._believed)
+        if self.finding:
+            return abs(surprise) < SURPRISE_SIGMAS
+        # One probe must outweigh the jump that started its test.
+        is_against_a_jump = not test.is_routine and len(test.probes) == 1
+        return surprise < SURPRISE_SIGMAS / (1 + is_against_a_jump) and estimate.gain > GROSS_GAIN
 
     def _probe(
         self, before: Pair, during: Pair, after: Pair, expected_kw: float, cap_kw: float
-    ) -> _Probe | None:
+    ) -> Probe | None:
         """The dips; None if there was too little to cut after all, or farms came or went."""
         cut = during.batteries
         sum_kw = (before.batteries.total_kw + after.batteries.total_kw) / 2 - cut.total_kw
@@ -284,45 +300,53 @@ class GainCheck:
         # A late farm is carried at its report from before the cut.
         present_kw, prompt_kw = self._battery_kw @ ~cut.absent, self._battery_kw @ (cut.age == 0)
         late_kw = sum_kw * float(present_kw / max(prompt_kw, 1e-9) - 1)
-        sigma_kw = math.sqrt(1.5 * cut.noise_kw**2 + (self._drift * cap_kw) ** 2 / 2 + late_kw**2 / 4)
+        # A dip is the mean of two jumps, which share the sum's noise in the middle.
+        jump_kw = self._jump_sigma_kw(cut, cap_kw, (after.oldest_s - before.oldest_s) / 2)
+        sigma_kw = math.sqrt((jump_kw**2 + cut.noise_kw**2) / 2 + late_kw**2 / 4)
         meter_kw = (before.meter_kw + after.meter_kw) / 2 - during.meter_kw
-        return _Probe(meter_kw, sum_kw + late_kw, sigma_kw, expected_kw / sigma_kw**2)
+        return Probe(meter_kw, sum_kw + late_kw, sigma_kw, expected_kw / sigma_kw**2)
 
-    def _judge(self, probe: _Probe) -> None:
-        """Go by the run of latest probes that most surely shows an error, if any does."""
-        self._probes.append(probe)
+    def _worst_run(self, fewest: int) -> Estimate | None:
+        """The run of latest probes that most surely shows an error."""
         probes = list(self._probes)
-        seem_mended = [_Estimate.of([i]).sigmas_under(self._believed) < -SUSPECT_SIGMAS for i in probes[-2:]]
-        if self._found and seem_mended[-1]:
+        runs = [Estimate.of(probes[-count:]) for count in POOLS if len(probes) >= fewest]
+        return max(runs, key=lambda run: run.sigmas_under(SOUND_GAIN), default=None)
+
+    def _judge(self, now_s: float, test: _Test) -> None:
+        """Make, renew or end the finding, after a probe of this test."""
+        last, latest = self.finding, list(self._probes)[-2:]
+        seem_mended = [Estimate.of([i]).sigmas_under(self._believed) < -SUSPECT_SIGMAS for i in latest]
+        if last and seem_mended[-1]:
             if not all(seem_mended):  # Load may have fallen during one probe.
                 return
-            probes, self._probes = probes[-2:], deque(probes[-2:], POOLS[-1])
-        pools = [_Estimate.of(probes[-count:]) for count in POOLS if self._found or count <= len(probes)]
-        worst = max(pools, key=lambda each: each.sigmas_under(SOUND_GAIN), default=None)
-        needed = SURPRISE_SIGMAS if self._found else FOUND_SIGMAS
-        sigmas = worst.sigmas_under(SOUND_GAIN) if worst else 0.0
-        if (
-            worst
-            and sigmas > needed
-            and not self._found
-            and _rests_on_one(probes[-POOLS[pools.index(worst)] :])
-        ):
-            sigmas = needed
-        self._found = worst if sigmas > needed else None
-        self._patience_s = DOUBT_S if SURPRISE_SIGMAS < sigmas <= needed else UNTOLD_S
-        if found := self._found:  # What deep dips have proved, later and shallower ones don't take back.
-            sure_gain = found.gain * found.dip_kw / max(found.dip_kw - float(self._battery_kw.max()), 1e-9)
-            self.sure_gain = max(min(sure_gain, self.sure_gain), found.gain, LEAST_GAIN)
-        else:
-            self.sure_gain = 1.0
+            self._probes = deque(latest, POOLS[-1])
+        worst, self.finding = self._worst_run(1 if last else POOLS[0]), None
+        if not worst or worst.sigmas_under(SOUND_GAIN) <= (SURPRISE_SIGMAS if last else FOUND_SIGMAS):
+            return
+        battery_kw = float(self._battery_kw.max())
+        sure_gain, unexcused_gain = (worst.with_liar(battery_kw, i * BOUND_SIGMAS) for i in (1, -1))
+        if sure_gain < GROSS_GAIN:  # No farm can explain it, so the meters are at fault for all of it.
+            sure_gain = min(worst.gain + BOUND_SIGMAS * worst.error, sure_gain)
+        if last and not test.is_first:  # Corrected meters leave shallower dips, which take nothing back.
+            sure_gain, unexcused_gain = min(sure_gain, last.sure_gain), last.unexcused_gain
+        sure_gain = max(sure_gain, worst.gain, LEAST_GAIN)
+        is_confirmed = (
+            not (test.is_first and test.is_routine) or worst.sigmas_under(GROSS_GAIN) > FOUND_SIGMAS
+        )
+        self.finding = GainFinding(*worst, sure_gain, now_s, unexcused_gain, is_confirmed)
 
     @property
     def _believed(self) -> float:
-        return self._found.gain if self._found else 1.0
+        return self.finding.gain if self.finding else 1.0
+
+    @property
+    def _patience_s(self) -> float:
+        worst = None if self.finding else self._worst_run(1)
+        return DOUBT_S if worst and worst.sigmas_under(SOUND_GAIN) > SURPRISE_SIGMAS else TEST_EVERY_S
 
     def _has_same_farms(self, one: Pair, other: Pair, jump_kw: float) -> bool:
         """A farm that has come or gone moves the sum, and not the feeder."""
         return bool(self._battery_kw @ (one.batteries.absent != other.batteries.absent) < abs(jump_kw) / 10)
 
     def _end_test(self, now_s: float) -> None:
-        self._test, self._tested_s, self._untold_s = None, now_s, 0.0
+        self._test, self._tested_s, self.test_in_s = None, now_s, self._patience_s

@@ -15,11 +15,11 @@ from itertools import pairwise
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 MOST_TICKS = 12
-SKEW_TICKS = 1  # Sound meters can be this far behind, since they and the farms are not read at one instant.
-LEAD_TICKS = 3  # and this far ahead
+LEAD_TICKS = 3  # Sound meters can be this far ahead of the sum.
 LEAST_MOVE = 0.02  # of the cap: a smaller change is mostly noise
 PLAIN_MOVE = 0.1  # of the cap: a larger change counts no more, since load may match it by chance
 LEAST_SCORE = 3.0  # in such changes
+CLEARING_SCORE = 0.5  # with no delay: what a probe of half the charging gives
 FADE = 0.98  # of the scores, at each tick
 
 
@@ -39,10 +39,29 @@ class MeterLag:
         """By how much the meters' readings are older than they say."""
         return self._ticks * TICK_S
 
+    @property
+    def allowed_s(self) -> float:
+        """The delay that the loop allows for. It rounds up, since a few seconds too little make it swing."""
+        behind = self._scores[1] - max(self._scores[-1], 0.0)
+        return self.hidden_s + TICK_S * bool(self._ticks or behind > max(1.0, self._scores[0] / 3))
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether the changes so far point to another delay, though too few of them to be sure."""
+        return self._stands_out(1.0) is not None
+
+    def spread(self, cut: float) -> float:
+        """The cut that compounds to this one, when every signal repeats it until the meters show it."""
+        return float(1 - (1 - cut) ** (1 / (1 + self._ticks))) if self._ticks else cut
+
     def inherit(self, hidden_s: float) -> None:
         """Go on from the delay that the last owner had found."""
         if ticks := min(round(hidden_s / TICK_S), MOST_TICKS):
             self._ticks, self._scores[ticks] = ticks, LEAST_SCORE
+
+    def inherit_rounding(self) -> None:
+        """Go on allowing for one tick, which the last owner had found too little to report."""
+        self._scores[1] = LEAST_SCORE
 
     def match(self, reading: SumReading, meter_kw: float, cap_kw: float) -> SumReading | None:
         """Take a tick's sum and the meters' reading. Returns the sum of the moment that the meters show."""
@@ -69,17 +88,24 @@ class MeterLag:
                 common = min(abs(moved), abs(charged), PLAIN_MOVE) / PLAIN_MOVE
                 self._scores[ticks] += math.copysign(common**2, moved * charged)
 
-    def _judge(self) -> None:
-        scores, first = self._scores, self._ticks - SKEW_TICKS if self._ticks else -LEAD_TICKS
+    @property
+    def _believed(self) -> range:
+        """The delay with its neighbours; or with no delay, the leads."""
+        ticks = self._ticks
+        return range(max(ticks - 1, 1), min(ticks + 1, MOST_TICKS) + 1) if ticks else range(-LEAD_TICKS, 1)
+
+    def _stands_out(self, least_score: float) -> int | None:
+        """The best delay, if it has this score and clearly beats the one that is believed. A lead is 0."""
+        scores = self._scores
         best = max(scores, key=scores.__getitem__)
-        # A lead that is negative shows only that the loop answers the meters.
-        present = [
-            score if ticks >= 0 else max(score, 0.0)
-            for ticks, score in scores.items()
-            if first <= ticks <= self._ticks + SKEW_TICKS
-        ]
-        if best <= SKEW_TICKS:
-            if scores[best] > max(1.0, 2 * max(present)):
-                self._ticks = 0  # One probe of their gain is enough to clear them.
-        elif scores[best] > max(LEAST_SCORE, 2 * max(map(abs, present))):
-            self._ticks = best
+        # Reversed meters score under 0 at their own delay. At a lead, that shows only the loop's answer.
+        rival = max(abs(scores[each]) if each >= 0 and best > 0 else scores[each] for each in self._believed)
+        return max(best, 0) if scores[best] > max(least_score, 2 * rival) else None
+
+    def _judge(self) -> None:
+        if self._stands_out(CLEARING_SCORE) == 0:
+            self._ticks = 0
+        elif ticks := self._stands_out(LEAST_SCORE):
+            self._ticks = ticks
+        elif self._ticks:  # The first few changes can put it a tick out.
+            self._ticks = max(self._believed, key=self._scores.__getitem__)

@@ -31,22 +31,22 @@ MOST_DRAW = 2.0  # of the cap, or of another meter's reading: more than any feed
 class FeederMeterMonitor:
     """Judges one meter. Times are on the feeder's clock."""
 
-    def __init__(self, found: MeterFault | None = None) -> None:
-        """`found` is its fault under the last owner. What a comparison showed, only one can clear."""
+    def __init__(self, found: Collection[MeterFault | None] = ()) -> None:
+        """`found` are its faults under the last owner. What a comparison showed, only one can clear."""
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self.arrived_s = self._changed_s = -math.inf
         self._unusable_s = -math.inf  # when a reading last arrived that counts as none
         self._unusable_as: MeterFault = "silent"
         self._recent: deque[tuple[float, float]] = deque(maxlen=TRIMMED_READINGS)  # time and kW
         self._period_s = math.inf  # between its last two readings
-        self._under = float(found == "lower")  # the part of the time lately that it was under another
+        self._under = float("lower" in found)  # the part of the time lately that it was under another
         self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
         # when one of those first spanned METER_MISMATCH
-        self._left_behind_s = -math.inf if found == "frozen" else math.inf
-        self._is_higher = found == "higher"
+        self._left_behind_s = -math.inf if "frozen" in found else math.inf
+        self._is_higher = "higher" in found
 
     def note_impossible(self, now_s: float) -> None:
         """Note a reading that no feeder of this size can draw. It counts as no reading."""
@@ -108,9 +108,15 @@ class FeederMeterMonitor:
         """Whether its own readings show no fault."""
         return self.fault(now_s) in (None, *BY_COMPARISON)
 
-    def is_reporting(self, now_s: float) -> bool:
-        """Whether its latest reading counts."""
-        return self.fault(now_s) in (None, "lower")
+    @property
+    def compared(self) -> tuple[MeterFault, ...]:
+        """The faults that other meters have shown in this one, gravest first."""
+        found: dict[MeterFault, bool] = {
+            "higher": self._is_higher,
+            "frozen": self._is_frozen,
+            "lower": self._under > 0.5,
+        }
+        return tuple(fault for fault, has_it in found.items() if has_it)
 
     def fault(self, now_s: float) -> MeterFault | None:
         """The gravest thing that is wrong with it, if anything is."""
@@ -139,7 +145,7 @@ class FeederMeterMonitor:
 
     @property
     def _is_frozen(self) -> bool:
-        return self.measured_s - self._left_behind_s >= SILENT_S
+        return self.measured_s >= self._left_behind_s + SILENT_S
 
 
 def is_under(kw: float, other_kw: float, scale_kw: float) -> bool:

@@ -1,6 +1,7 @@
 """A feeder's meters together: which reading to steer by, whether awards may be released, and the alarms."""
 
 import math
+from collections import deque
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -10,12 +11,14 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.gain_check import GainCheck, GainFinding, Pair
+from lowmere.core.live.gain_check import TEST_EVERY_S, GainCheck, GainFinding, Pair
+from lowmere.core.live.ledger import SAMPLE_AGE_S
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
     BY_COMPARISON,
     IMPOSSIBLE,
+    LATE_S,
     METER_ERROR,
     SILENT_S,
     FeederMeterMonitor,
@@ -23,7 +26,7 @@ from lowmere.core.live.meter_monitor import (
     is_under,
 )
 from lowmere.core.live.recall import Gaps
-from lowmere.core.live.regulator import Measurement
+from lowmere.core.live.regulator import Measurement, Owed
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
@@ -69,6 +72,11 @@ class MeterFindings(Struct, frozen=True, omit_defaults=True):
     confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks, and its kW
     metered_since_s: float | None = None  # since when they have steered, with no sum of draws
     gaps: Gaps | None = None
+    shortfalls: dict[str, tuple[float, float]] = {}  # as `excesses`, towards export
+    compared: dict[str, tuple[MeterFault, ...]] = {}  # by meter: what others showed, even if it is now silent
+    allowed_s: float = 0.0  # the hidden delay that the loop allows for
+    test_in_s: float = TEST_EVERY_S  # of a full feeder, until their gain is next tested
+    owed: Owed = Owed()  # under the cap that they measure
 
 
 class FeederMeters:
@@ -77,6 +85,7 @@ class FeederMeters:
     def __init__(self) -> None:
         self.enrolled: frozenset[str] = frozenset()
         self.gain_check, self.lag = GainCheck(), MeterLag()
+        self._charging: deque[SumReading] = deque(maxlen=int(LATE_S / TICK_S) + 1)  # not yet compared
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
         self.arrived_s = -math.inf  # the last reading of any
         self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
@@ -101,12 +110,23 @@ class FeederMeters:
     @property
     def findings(self) -> MeterFindings:
         """What the next owner must know, besides `faults`."""
-        return MeterFindings(self.gain_check.finding, self.lag.hidden_s, self._suspects)
+        return MeterFindings(
+            self.gain_check.finding,
+            self.lag.hidden_s,
+            self._suspects,
+            compared={name: each.compared for name, each in self._monitors.items() if each.compared},
+            allowed_s=self.lag.allowed_s,
+            test_in_s=self.gain_check.test_in_s,
+        )
 
     def inherit(self, now_s: float, faults: Mapping[str, MeterFault | None], found: MeterFindings) -> None:
         """Take over the last owner's findings, and the meters that it heard, whose silence is a fault."""
         for meter_id in self.enrolled.intersection(faults) - self._monitors.keys():
-            self._monitors[meter_id], self._sound_s[meter_id] = FeederMeterMonitor(faults[meter_id]), now_s
+            monitor = FeederMeterMonitor([faults[meter_id], *found.compared.get(meter_id, ())])
+            self._monitors[meter_id], self._sound_s[meter_id] = monitor, now_s
+        self.gain_check.test_in_s = found.test_in_s
+        if found.allowed_s and not found.hidden_s:
+            self.lag.inherit_rounding()
         if suspects := found.about & self.enrolled:
             self._suspects = suspects
             self.lag.inherit(found.hidden_s)
@@ -117,7 +137,7 @@ class FeederMeters:
         """Take an enrolled meter's reading. One from the future counts as taken now."""
         monitor, self.arrived_s = self._monitors.get(meter_id), now_s
         if not monitor or monitor.arrived_s > now_s + SILENT_S:  # The clock was set back.
-            monitor = self._monitors[meter_id] = FeederMeterMonitor()
+            monitor = self._monitors[meter_id] = FeederMeterMonitor(monitor.compared if monitor else ())
             self._sound_s[meter_id] = now_s
         if abs(kw) > IMPOSSIBLE * usual_cap_kw:
             monitor.note_impossible(now_s)
@@ -133,9 +153,22 @@ class FeederMeters:
         monitor = self._monitors.get(meter_id)
         return now_s - monitor.arrived_s if monitor and monitor.is_fresh(now_s) else 0.0
 
-    def compare(self, now_s: float, charging: SumReading, battery_kw: Floats, cap_kw: float) -> None:
-        """Check the meters against a live sum of batteries' charging. `battery_kw` is by farm."""
-        if not (reading := self.reading) or charging.taken_s - reading.oldest_s > TICK_S:
+    def note_charging(self, charging: SumReading) -> None:
+        """Take a live sum of batteries' charging. It waits for the meters' reading of the same moment."""
+        self._charging.append(charging)
+
+    @property
+    def can_compare(self) -> bool:
+        """Whether the meters have reached the moment of a sum that is waiting."""
+        reading, waiting = self.reading, self._charging
+        return bool(reading and waiting and reading.oldest_s >= waiting[0].taken_s - SAMPLE_AGE_S)
+
+    def compare(self, now_s: float, battery_kw: Floats, cap_kw: float) -> None:
+        """Check the meters against the last sum whose moment they have reached. `battery_kw` is by farm."""
+        reading, charging = self.reading, self._charging.popleft()
+        while self.can_compare:
+            charging = self._charging.popleft()
+        if not reading or reading.oldest_s - charging.taken_s > TICK_S:
             return
         if reading.lowest_kw < 0 and is_under(reading.lowest_kw, reading.kw, cap_kw):
             self.gain_check.give_up_test(now_s)  # Under export, the higher of two may be the only faulty one.
@@ -147,7 +180,9 @@ class FeederMeters:
         if hidden_s:  # Only a jump can show that they have been mended.
             self.gain_check.retest_hourly(now_s)
         if matched and len(matched.age) == len(battery_kw):
-            pair = Pair(matched, reading.kw, min(reading.oldest_s, charging.taken_s))
+            pair = Pair(
+                matched, reading.kw, min(reading.oldest_s, charging.taken_s), not self.lag.is_in_doubt
+            )
             self.gain_check.note(now_s, pair, battery_kw, cap_kw)
         is_wrong = self.gain_check.gain < 1 or self.lag.hidden_s
         self._suspects = (self._suspects or frozenset(self._monitors)) if is_wrong else frozenset()
@@ -225,13 +260,16 @@ class FeederMeters:
             if fault and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
-        if self.gain_check.gain < 1:
+        if finding := self.gain_check.finding:
             text = f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, " + (
                 "so they read low. Their reading is corrected, and farms keep to their fallback allowances"
                 if self.gain_check.is_gross
                 else "so they read low, or a farm's figure for its battery is wrong. Room is kept free"
             )
-            found.append(Alarm(AlarmKind.METER_READS_LOW, text))
+            if finding.is_confirmed:
+                found.append(Alarm(AlarmKind.METER_READS_LOW, text))
+            else:
+                found.append(Alarm(AlarmKind.METERS_DIFFER, f"in one routine test {text}"))
         if self.lag.hidden_s:
             text = (
                 f"the meters' readings are {self.lag.hidden_s:g} s older than they say. "

@@ -5,17 +5,19 @@ from typing import ClassVar
 from msgspec import Struct
 
 from lowmere.alarms import Alarm
+from lowmere.core.live.export_meters import ExportFindings
 from lowmere.core.live.means import Intervals
 from lowmere.core.live.meters import MeterFindings
 from lowmere.core.live.status import LiveStatus
 
 
 class Handover(Struct, frozen=True):
-    """All that a live loop has measured and found. Both tables are by the constraint's name."""
+    """All that a live loop has measured and found. The tables are by the constraint's name."""
 
     status: LiveStatus
     intervals: dict[str, Intervals]
     findings: dict[str, MeterFindings] = {}
+    export: ExportFindings = ExportFindings()
 
 
 class DrawRecord(Struct, frozen=True):

@@ -56,6 +56,14 @@ def make_up_s(now_s: float, response_s: float) -> float:
     return max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S + response_s)
 
 
+class Owed(NamedTuple):
+    """By how much an interval's flow has so far passed the aim, in kW s."""
+
+    interval: int = -1
+    with_reserve: float = 0.0
+    surely: float = 0.0
+
+
 class _Escalation:
     """Multiplies an excess by `growth` for each answer in a row that it has outlasted."""
 
@@ -77,7 +85,7 @@ class _Escalation:
 
 
 class Regulator:
-    """Applies the rule to each reading. Nothing that it remembers is needed for safety."""
+    """Applies the rule to each reading. Of what it remembers, only what is `owed` is needed for safety."""
 
     def __init__(self) -> None:
         self._interval, self._decided_s = -1, -math.inf
@@ -96,6 +104,18 @@ class Regulator:
             reserved_kw = so_far.most_kw - so_far.unreserved_kw
             self._ahead = max(self._ahead, (reserved_kw - aimed_kw) * so_far.covered_s)
             self._surely_ahead = max(self._surely_ahead, (so_far.sure_kw - aimed_kw) * so_far.covered_s)
+
+    @property
+    def owed(self) -> Owed:
+        """What is left to make up for. It holds more than the recorded means show, such as hidden load."""
+        return Owed(self._interval, float(self._ahead), float(self._surely_ahead))
+
+    def inherit_owed(self, now_s: float, owed: Owed) -> None:
+        """Go on from the last owner's `owed`, if that is of this interval and is more."""
+        self.inherit(now_s, {})
+        if owed.interval == self._interval:
+            self._ahead = max(self._ahead, owed.with_reserve)
+            self._surely_ahead = max(self._surely_ahead, owed.surely)
 
     def make_up(self, now_s: float, missed_kw: float) -> None:
         """Allow for this interval's readings having been too low by so much. It asks for no discharge."""

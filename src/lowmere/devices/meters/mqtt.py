@@ -33,9 +33,9 @@ class MqttMeterConfig(Broker, frozen=True, kw_only=True):
     unit: Literal["W", "kW"]
     path: str = ""  # into a JSON payload; empty if the payload is the number
     time_path: str = ""  # to when it was measured: Unix seconds or milliseconds, or ISO 8601 with an offset
-    # On, a meter whose payloads have no time can be used. Off by default, since a delay before the broker
-    # then can't be seen: with two meters 60 s late, the draw swung up to 135% of the cap. Turn it on only
-    # for a meter that publishes each reading itself, at once. See journal/fixes/farm/what-nothing-can-see.md.
+    # On, a meter whose payloads have no time can be used, once `meter check --step` has timed it. Off by
+    # default, since a delay that begins later can't be seen here: with two meters 60 s late, the draw swung
+    # up to 135% of the cap. See journal/fixes/drivers/a-meters-word-that-it-is-prompt.md.
     is_prompt: bool = False
     sign: Sign = 1
     scale: float = 1.0
@@ -45,7 +45,8 @@ class MqttMeterConfig(Broker, frozen=True, kw_only=True):
         if not (self.time_path or self.is_prompt):
             raise ValueError(
                 "`time_path` is missing, so late readings would pass for fresh; if the payload has no time, "
-                "and the meter itself publishes each reading at once, set `is_prompt = true`"
+                "and the meter itself publishes each reading at once, set `is_prompt = true`, "
+                "and run `lowmere meter check --step`"
             )
 
 
