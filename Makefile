@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo docs merge-table test test-all test-without-clusters durations lint lock clean
+.PHONY: setup demo docs merge-table test test-quick test-all test-without-clusters durations lint lock clean
 
 # Bytecode is compiled here, since a replica is four processes and PYTHONDONTWRITEBYTECODE may be set.
 setup: .venv/installed
@@ -50,19 +50,22 @@ lint: setup
 	$(BIN)/lint-imports
 	$(BIN)/python scripts/journal.py check
 
-# Cluster tests use 0.7 of a core on average, so each gets 1.6. They come second, when numba's cache is warm.
+# Cluster tests use 0.7 of a core on average, so each gets 1.3. They come second, when numba's cache is warm.
 # The few that hold real processes to a deadline come last, and each gets eight cores.
 # See journal/fixes/live-loop/quick-checks.md.
 CORES ?= $(shell scripts/count-cores)
 WORKERS ?= $(shell echo $$(( $(CORES) < 32 ? $(CORES) : 32 )))
-CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 5 / 8 )))
+CLUSTER_WORKERS ?= $(shell echo $$(( $(WORKERS) < 2 ? 1 : $(WORKERS) * 3 / 4 )))
 DEADLINE_WORKERS ?= $(shell echo $$(( ($(WORKERS) + 7) / 8 )))
 # With bytecode saved, the tests' assertions are rewritten once, and not by every worker of every run.
 PYTEST = OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q --dist loadgroup --no-loadscope-reorder \
 	--durations 5 $(PYTEST_OPTIONS)
 
+test: setup
+	$(MAKE) --no-print-directory -j 2 --output-sync lint test-quick
+
 # The extra worker is for the smoke test, which waits for much of its time.
-test: lint
+test-quick: setup
 	$(PYTEST) -n $$(( $(WORKERS) + 1 )) -m "smoke or not (cluster or slow or tools)"
 
 test-all: setup

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 DURATIONS = Path(__file__).with_name("durations.csv")
-SLOW_S = 1.0  # for all of a test's variants together. Shorter tests are not recorded.
+SLOW_S = 0.5  # for all of a test's variants together. Shorter tests are not recorded.
 NEW_S = 30.0  # is assumed of a test that is marked as long, and has not been recorded
 
 _measured_s: Counter[str] = Counter()  # by node id
