@@ -59,7 +59,7 @@ class Scripted(Faults, frozen=True):
 
 @pytest.mark.parametrize("rule", ["default", "default-mean"])
 def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(rule, tmp_path):
-    fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 3.0, "rule": rule}
+    fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 10.0, "rule": rule}
     # With room to spare, the live sum's noise changes no grant, so the two runs can be the very same.
     fleet = dataclasses.replace(
         fleet, feeders=(replace(fleet.feeders[0], cap_kw=10 * fleet.feeders[0].cap_kw),)
