@@ -157,6 +157,14 @@ def test_the_noise_of_a_sum_is_not_called_export(draw_kw, is_export):
     assert is_export or any("within its noise" in line for line in lines)
 
 
+@pytest.mark.parametrize(("mean_kw", "is_export"), [(-2.0, False), (-20.0, True)])
+def test_a_viewer_is_shown_export_only_beyond_the_noise_of_a_quarter_hours_mean(mean_kw, is_export):
+    shown = feeder(mean_kw)
+    now = replace(shown.live.now, caps=(replace(shown.live.now.caps[0], noise_kw=22.0),))
+    live = for_viewers(replace(shown, live=replace(shown.live, now=now))).live
+    assert ("EXPORTING" in next(_draw_lines(live, False))) == is_export
+
+
 @pytest.mark.parametrize(("draw_kw", "verdict"), [(100.0, "may_be_over"), (600.0, "under")])
 def test_with_no_meters_export_is_in_doubt_only_while_one_farm_could_hide_that_much(draw_kw, verdict):
     """A farm can report an import of 150 kW while it exports 150 kW."""

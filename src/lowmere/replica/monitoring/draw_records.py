@@ -1,5 +1,6 @@
 """From the record that a feeder's owner stores to what is shown of its draw."""
 
+import math
 from collections.abc import Sequence
 from itertools import chain
 
@@ -12,6 +13,7 @@ from lowmere.core.live.constraint import LONG_OVER_S, breach_alarms, overload_al
 from lowmere.core.live.means import last_hour
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.monitoring.draw import CapBreach, DrawNow, LiveDraw, MeasuredMean, Reserved
 from lowmere.runtime.clock import INTERVAL_S
 
@@ -118,6 +120,7 @@ def _by_last_mean(status: ConstraintStatus) -> ConstraintStatus:
         over_cap_s=LONG_OVER_S[status.source] * is_alarm,
         unmeasured_s=status.unmeasured_s,
         held_back_kw=status.held_back_kw,
+        noise_kw=status.noise_kw / math.sqrt(INTERVAL_S / TICK_S),
     )
 
 
