@@ -198,7 +198,7 @@ def test_the_deployment_guide(tmp_path, capfd, lands_at_s):
         the_network_operators_cap_is_obeyed(coop)
         the_setpoint_follows_the_cap(coop)
         the_caps_are_proved_hours_later(coop, first_month, lands_at_s)
-        charging_resumes_after_the_outage(coop, lands_at_s)
+        charging_resumes_by_the_end_of_the_quarter_hour(coop)
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
         a_dead_controller_leaves_no_battery_charging(coop)
@@ -264,9 +264,10 @@ def the_caps_are_proved_hours_later(coop: Deployment, first_month: str, lands_at
     eventually(is_proved)
 
 
-def charging_resumes_after_the_outage(coop: Deployment, lands_at_s: int) -> None:
-    """By the end of the quarter-hour at the latest."""
-    eventually(lambda: min(coop.charging_kw) > 0, within_s=INTERVAL_S - lands_at_s + 120)
+def charging_resumes_by_the_end_of_the_quarter_hour(coop: Deployment) -> None:
+    """Until then, room is kept free for the outage, and for any change of owner since."""
+    left_s = -(time.time() + coop.ahead_s) % INTERVAL_S
+    eventually(lambda: min(coop.modbus.battery_kw, *coop.charging_kw) > 0, within_s=left_s + 120)
 
 
 def the_setpoint_follows_the_cap(coop: Deployment) -> None:
@@ -306,7 +307,7 @@ def a_revoked_farm_is_shut_out_and_a_backup_restored(coop: Deployment) -> None:
 
 
 def a_dead_controller_leaves_no_battery_charging(coop: Deployment) -> None:
-    eventually(lambda: min(coop.modbus.battery_kw, *coop.charging_kw) > 0)
+    charging_resumes_by_the_end_of_the_quarter_hour(coop)
     for name in "ash", "croft", "dale":
         coop.running[name].send_signal(signal.SIGKILL)
     eventually(lambda: coop.modbus.battery_kw == coop.mqtt.battery_kw == coop.home_assistant.setpoint_kw == 0)
