@@ -43,6 +43,8 @@ class CapRules:
         self._clear_kw = CLEAR * feeder.cap_kw
         self._floors_kw = dict(zip(feeder.installed_sites, floors_kw(feeder), strict=True))
         self._seconds: defaultdict[str, list[Second]] = defaultdict(list)
+        # What `status` has just said. Its reading may be newer than the last second, so it is judged later.
+        self._shown: list[tuple[str, dict, float]] = []
         self._measured_since_s: dict[str, float] = {}  # by all looks at `status`, and with no farm absent
 
     def between(self, name: str, start_s: float, end_s: float = np.inf) -> list[Second]:
@@ -74,6 +76,9 @@ class CapRules:
             figures = true_kw, most_kw, best_kw, is_steered, kw[:, 0], self._unsure_kw(name, sites, kw[:, 0])
             self._seconds[name].append(Second(now_s, cap_kw, *figures))
             self._relieved(name)
+        while self._shown:
+            name, cap, since_s = self._shown.pop()
+            self._bounded(name, cap, self.between(name, since_s))
 
     def _has_two_meters(self, name: str) -> bool:
         return name == "import" and self._feeder.metered and self._feeder.meters >= 2
@@ -129,7 +134,7 @@ class CapRules:
             if not (cap := shown.get(name)) or cap["verdict"] == "not_measured":
                 self._measured_since_s.pop(name, None)
                 continue
-            self._bounded(name, cap, self.between(name, look.asked_s - SHOWN_S))
+            self._shown.append((name, cap, look.asked_s - SHOWN_S))
             if look.absent_farms:
                 self._measured_since_s.pop(name, None)
             elif self._measured_since_s.setdefault(name, now_s) < look.asked_s - ALARM_S:
