@@ -10,7 +10,6 @@ from lowmere.core.control.meter_validator import SiteRatings
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.tracking import new_states
-from tests.open_bugs import still_open
 
 DEMAND_KW, SUN_KW, SHARE_KW = 10.0, 110.0, 20.0
 
@@ -162,7 +161,6 @@ def test_with_prompt_figures_a_fall_in_load_just_after_a_lower_limit_is_not_expo
     assert -grid_kw[falls_s + 1 :] == pytest.approx(49, abs=0.5)
 
 
-@still_open("such a fall looks like a late meter behind the battery's climb")
 def test_a_fall_in_load_is_not_exported_while_a_large_battery_with_a_late_figure_climbs():
     test_a_fall_in_load_while_the_battery_climbs_with_no_signal_is_not_exported(100, 100.0, 29.0, 2)
 

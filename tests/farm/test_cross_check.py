@@ -13,7 +13,6 @@ from lowmere.core.grid.samples import DeviceSample
 from tests.farm.rig import CHEAP_FIRST, NOW, SITE, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
-from tests.open_bugs import still_open
 
 
 def spoilt(rig, **changes):
@@ -78,7 +77,8 @@ async def test_a_reversed_battery_figure_is_named_and_spoils_no_reading(rig):
     spoilt(rig, battery_kw=lambda kw: -kw)
     await rig.run(600)
     assert "sign" in str((await rig.program.describe()).troubles)
-    assert rig.logbook.readings(NOW, NOW + 1)[NOW][0] == approx(40, abs=0.2) and await runs_again(rig)
+    assert rig.logbook.last_entries(NOW, 1)[0].means.mean.demand_kw == approx(40, abs=0.2)
+    assert await runs_again(rig)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -138,32 +138,32 @@ async def test_a_figure_stuck_at_0_hides_at_most_a_tenth_of_the_batterys_power(t
     assert rig.program.loop.troubles and min(kw for kw, _ in rig.commands[-200:]) >= -5
 
 
-@still_open("the meter can't tell it from a battery that rests on its own reserve")
-async def test_a_figure_stuck_at_0_hides_no_demand_under_a_load_that_never_settles(tmp_path):
+@pytest.mark.parametrize(("load_kw", "noise_kw"), [(40, 0), (120, 15)], ids=["steady", "never settles"])
+async def test_a_figure_stuck_at_0_leaves_a_gap_and_hides_no_demand_from_the_cap_check(
+    tmp_path, load_kw, noise_kw
+):
     spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
-    rig.load_kw, rig.stored_kwh, draws = 120.0, 190.0, random.Random(0)
+    rig.load_kw, rig.stored_kwh, draws = load_kw, 190.0, random.Random(0)
     await rig.boot()
-    for load_kw in (loads_kw := [120 + draws.uniform(-15, 15) for _ in range(601)]):
-        await rig.run(3, load_kw)
-    assert rig.logbook.readings(NOW, NOW + 2)[NOW + 1][0] > np.mean(loads_kw[300:]) - 0.5
+    if not noise_kw:
+        rig.publish(prices=0.4 - CHEAP_FIRST)
+    for _ in range(1501):
+        await rig.run(3, load_kw + draws.uniform(-noise_kw, noise_kw))
+    assert not rig.logbook.readings(NOW, NOW + 5) and rig.program.loop.troubles
+    spoilt(rig)
+    await rig.run(1800, load_kw)
+    assert rig.logbook.readings(NOW + 6, NOW + 7)[NOW + 6][0] == approx(load_kw, abs=0.1)
 
 
-@pytest.mark.parametrize("later", [0, 1])
-async def test_a_figure_stuck_at_0_hides_no_demand_from_the_cap_check(tmp_path, later):
-    spoilt(rig := Rig(tmp_path), battery_kw=lambda _: 0.0)
-    rig.load_kw, rig.stored_kwh = 40.0, 190.0
-    await rig.boot()
-    rig.publish(prices=0.4 - CHEAP_FIRST)
-    await rig.run(1803)
-    assert rig.logbook.readings(NOW, NOW + 2)[NOW + later][0] == approx(40, abs=0.5)
-
-
-async def test_a_battery_that_rests_on_its_own_reserve_adds_nothing_to_the_demand(tmp_path):
+async def test_a_battery_that_rests_on_its_own_reserve_is_filed_once_its_gauge_shows_that(tmp_path):
     spoilt(rig := Rig(tmp_path))
     rig.load_kw, rig.stored_kwh, rig.reserve_kwh = 40.0, 100.0, 100.0
     await rig.boot()
-    await rig.run(903)
-    assert rig.logbook.readings(NOW, NOW + 1)[NOW][0] == approx(40, abs=0.1)
+    await rig.run(3603)
+    readings = rig.logbook.readings(NOW, NOW + 4)
+    assert NOW + 3 in readings and [kw for kw, _ in readings.values()] == approx(
+        [40] * len(readings), abs=0.1
+    )
 
 
 def test_a_battery_that_sleeps_through_rare_pulses_is_not_accused():

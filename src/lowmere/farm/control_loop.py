@@ -9,13 +9,15 @@ import secrets
 from lowmere.core.control import tracking
 from lowmere.core.control.cross_check import CrossCheck
 from lowmere.core.control.dispatch import has_battery
-from lowmere.core.grid.samples import NIGHT_DRAW_KW, SampleWithoutSolar
+from lowmere.core.control.rescaled import RescaleWatch
+from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.devices.units import stored_kwh
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.measured import IntervalRecord, PartRecorder
@@ -55,6 +57,7 @@ class ControlLoop:
         self._was_seen_to_run_alone = was_seen_to_run_alone  # by the check, after a command had run out
         self._is_battery_tried = is_battery_tried  # by the check, which may have seen only a meter
         self._cross_check = CrossCheck()
+        self._rescale_watch = RescaleWatch()
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)
         self.battery = controller.machine.battery
@@ -119,25 +122,27 @@ class ControlLoop:
         if self._is_commanding:
             is_current = self._round_client.machine.trust.is_listing_current
             await self.backup.set_reserve(self._clock.uptime_s(), self.battery.site, is_current)
-        sample = await self._read()
+        sample = self._rescale_watch.checked(self._clock.uptime_s(), await self._read(), self.battery.site)
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else self._checked(sample)
         cautious = self._cautious(sample) if self._is_commanding else sample
         interval = self._clock.now_s() // INTERVAL_S
-        hidden_kws = self._cross_check.take_hidden_kws(
-            self._clock.uptime_s(), self._clock.now_s() % INTERVAL_S
-        )
-        tracking.add_discharge(self.battery.control_state, hidden_kws)
         self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
         self.command = command = self._allowed(self._round_client.turn(cautious))
+        figures = self._rescale_watch.troubles | self._cross_check.troubles(self._clock.uptime_s())
+        if is_meter_false := "meter" in figures or self._is_in_watts(sample):
+            self.battery.withhold_live_kw()
         self._writer.outlook = self._round_client.machine.limits.outlook
         self._writer.tariff_id = self.battery.site.tariff_id
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
-            self._record(each, sample)
+            if is_meter_false or self._is_in_doubt():  # The time is a gap, and the next part starts after it.
+                self._recorder = PartRecorder(each)
+            else:
+                self._record(each, sample)
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         self.battery.has_own_programme = self._has_own_programme
-        troubles |= self._cross_check.troubles(self._clock.uptime_s())
+        troubles |= figures
         if has_battery(self.battery.site) and not self._is_battery_tried:
             troubles["battery"] = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
         if self.backup.trouble:
@@ -183,10 +188,25 @@ class ControlLoop:
     def _is_commanding(self) -> bool:
         return self.battery.site.battery.kwh > 0 and self._is_battery_tried and not self._shadow
 
+    def _is_in_doubt(self) -> bool:
+        """Whether the last sample's demand may be false."""
+        watch, site = self._rescale_watch, self.battery.site
+        is_hidden = self.battery.response.may_hide_power(self._clock.uptime_s(), site)
+        return bool(watch.troubles) or watch.is_in_doubt or self._cross_check.may_be_false or is_hidden
+
+    def _is_in_watts(self, sample: DeviceSample) -> bool:
+        """Whether the meter is far beyond both the connection and the week's readings.
+
+        With no such readings the listing may be what is wrong, and the cap check must hear of the load (P3).
+        """
+        if not sample.grid_kw > MOST_CONNECTIONS * max(self.battery.site.connection_kw):
+            return False
+        week = self.battery.history.week_before(int(self._clock.now_s() // INTERVAL_S))
+        return bool(
+            week.is_sound.any() and sample.grid_kw > MOST_CONNECTIONS * week.demand_kw[week.is_sound].max()
+        )
+
     def _record(self, means: tracking.IntervalMean, sample: DeviceSample) -> None:
-        if "meter" in self._cross_check.troubles(self._clock.uptime_s()):
-            self._recorder = PartRecorder(means)  # The next part starts after this sample.
-            return
         writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
         part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
         writer.note(IntervalRecord(part, sample.stored_kwh, self._shadow, is_confirmed, assumed, self._run))
@@ -206,13 +226,18 @@ class ControlLoop:
             sample = await self._driver.read()
         except Exception as error:  # A driver may be anyone's.
             sample = DeviceSample(math.nan, math.nan, math.nan, math.nan, str(error) or repr(error))
-        # A check after dark could not see this. What is impossible in either sign is the validator's.
-        if NIGHT_DRAW_KW < -sample.solar_kw <= MOST_CONNECTIONS * max(self.battery.site.connection_kw):
-            trouble = sample.trouble or f"solar reads {sample.solar_kw:.1f} kW: reverse its sign"
-            sample = SampleWithoutSolar(*sample._replace(solar_kw=0.0, trouble=trouble))
-        return sample if self.battery.site.battery.kwh else sample._replace(battery_kw=0.0, stored_kwh=0.0)
+        if not (battery_kwh := self.battery.site.battery.kwh):
+            return sample._replace(battery_kw=0.0, stored_kwh=0.0)
+        if math.isnan(stored_kwh(sample.stored_kwh, "kWh", battery_kwh)) and not math.isnan(
+            sample.stored_kwh
+        ):
+            found = f"the charge reads {sample.stored_kwh:g} kWh of {battery_kwh:g}: check its unit and sign"
+            return sample._replace(stored_kwh=math.nan, trouble=found)
+        return sample
 
     def _checked(self, sample: DeviceSample) -> DeviceSample:
+        if sentence := self._rescale_watch.troubles.get("meter"):
+            self._cross_check.confirm_doubt(self._clock.uptime_s(), sentence)
         rated_kw, response_s = self.battery.site.battery.kw, self.battery.response.assumed_s
         return self._cross_check.checked(self._clock.uptime_s(), sample, rated_kw, response_s)
 
@@ -224,9 +249,12 @@ class ControlLoop:
 
     def _allowed(self, command: BatteryCommand) -> BatteryCommand:
         setpoint_kw = self._cross_check.allowed_kw(self._clock.uptime_s(), command.setpoint_kw)
+        setpoint_kw = self._rescale_watch.allowed_kw(setpoint_kw, self.battery.site)
         setpoint_kw = setpoint_kw if self._is_battery_tried else 0.0
         if setpoint_kw != command.setpoint_kw:
             self.battery.control_state["setpoint_kw"] = setpoint_kw
+        if command.is_tracked and self._rescale_watch.is_out_of_step:  # It idles, but no part is at fault.
+            command = command._replace(troubles={})
         return command._replace(setpoint_kw=setpoint_kw)
 
     def _as_if_commanded(self, sample: DeviceSample) -> DeviceSample:
@@ -255,7 +283,7 @@ class ControlLoop:
                 self._cross_check.commanded(now_s, setpoint_kw, 0)
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
             self._cross_check.commanded(now_s, setpoint_kw, hold_s)
-            self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
+            self.battery.response.commanded(now_s, setpoint_kw, hold_s)
         return {}
 
     async def _limit_solar(self, command: BatteryCommand) -> dict[str, str]:

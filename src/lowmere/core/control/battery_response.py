@@ -20,6 +20,7 @@ IGNORED_AFTER_S = 30.0
 STALLED_AFTER_S = MAX_RESPONSE_S + RESPONSE_STEP_S + IGNORED_AFTER_S
 IDLE = 0.005  # of the battery's kW: no more than its standby draw
 FORGET_S = 900.0  # with no charging asked of it, after which a stall is no longer reported
+GAUGE_PROOF = 0.015  # of the battery's kWh: energy that even a gauge in whole percent must show
 RARE = 0.1  # of the time
 TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a trickle of charging
 
@@ -36,18 +37,28 @@ class _Stall:
         self.told_kw = 0.0  # the most that it has left unanswered
         self._since_s = self._asked_s = math.inf  # that first command, and the last of any size
         self._asked_for_s = 0.0
+        self._gauge_kwh, self._unmoved_kwh = math.nan, 0.0  # its figure, and the energy asked for under it
 
     def note(self, now_s: float, elapsed_s: float, told_kw: float, sample: DeviceSample, site: Site) -> None:
         """Take a sample, and the least that it was told this way in the `elapsed_s` since the last."""
         is_idle = abs(sample.battery_kw) <= IDLE * site.battery.kw
         is_at_end = (_is_full if self.verb == "charge" else _is_empty)(sample, site)
+        was_kwh, self._gauge_kwh = self._gauge_kwh, sample.stored_kwh
+        self._unmoved_kwh += min(max(told_kw, 0.0), _plain_kw(site)) * elapsed_s / 3600
+        self._unmoved_kwh *= is_idle and sample.stored_kwh == was_kwh
+        # A figure in the wrong unit shows even a small command, 1,000 times smaller.
+        is_shrunk = told_kw > LEAST_KW and abs(1000 * abs(sample.battery_kw) / told_kw - 1) < DERATED
         if not is_idle or is_at_end or now_s > self._asked_s + FORGET_S:
             self.told_kw, self._since_s, self._asked_s, self._asked_for_s = 0.0, math.inf, math.inf, 0.0
-        elif told_kw > (0.0 if self.told_kw and self.verb == "charge" else _plain_kw(site)):
+        elif is_shrunk or told_kw > (0.0 if self.told_kw and self.verb == "charge" else _plain_kw(site)):
             self.told_kw, self._since_s = max(self.told_kw, told_kw), min(self._since_s, now_s)
             self._asked_s, self._asked_for_s = now_s, self._asked_for_s + elapsed_s
-        elif self.verb == "discharge":  # Rare pulses may each end before a sound battery wakes.
+        elif self.verb == "discharge" and not self.is_found(now_s):  # Rare pulses may end before it wakes.
             self._asked_for_s = max(self._asked_for_s - RARE * elapsed_s, 0.0)
+
+    def may_hide_power(self, since_s: float, site: Site) -> bool:
+        """Whether a command from before `since_s` is unanswered, and the gauge has not shown a stall."""
+        return self._since_s < since_s and self._unmoved_kwh < GAUGE_PROOF * site.battery.kwh
 
     def is_found(self, now_s: float) -> bool:
         """Whether even the slowest battery would have answered by now."""
@@ -102,6 +113,15 @@ class BatteryResponse:
         """Whether it has left its discharge unanswered, or its figure is stuck at 0."""
         return self._last is not None and self._stalls[1].is_found(self._last[0])
 
+    def may_hide_power(self, now_s: float, site: Site) -> bool:
+        """Whether it may be running as it was lately told to, behind a figure that is stuck at 0."""
+        since_s = now_s - self.assumed_s - LAG_S
+        least_kw, most_kw = self._range_kw(since_s, now_s)
+        return any(
+            kw > LEAST_KW and stall.may_hide_power(since_s, site)
+            for stall, kw in zip(self._stalls, (most_kw, -least_kw), strict=True)
+        )
+
     def allowed_kw(self, wanted_kw: float, site: Site) -> float:
         """The next setpoint: `wanted_kw`, or less if no figure shows the battery running that way."""
         if self._is_unseen(is_charging=wanted_kw > 0):
@@ -146,7 +166,7 @@ class BatteryResponse:
             if not self.trouble and stall.is_found(now_s):
                 self.trouble = (
                     f"the battery ignores its commands: it has been idle since it was told to {stall.verb} "
-                    f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0"
+                    f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0, or in a wrong unit"
                 )
 
     def _time_still_figures(self, now_s: float, sample: DeviceSample, site: Site) -> None:

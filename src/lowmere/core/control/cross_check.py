@@ -3,6 +3,7 @@
 `lowmere farm check` tests that once. But an update can reverse a sign, and a figure can freeze, and the
 control step would then drive the battery the wrong way. So when they disagree, the battery is stopped for a
 while. It is then on probation, at a tenth of its power, until both figures have followed a step.
+One sign of a reversed meter starts that probation too, though a load could explain it, but shows no fault.
 """
 
 import math
@@ -13,7 +14,6 @@ from typing import NamedTuple
 from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S
-from lowmere.core.grid.time import INTERVAL_S
 
 TRAILS_S = 11.0  # by which one sound figure may trail the other
 LATE_S = 30.0  # that any battery may take to answer, however prompt it has been
@@ -22,6 +22,7 @@ STRIKES = 3  # steps in a row that only one figure follows, where a change of lo
 PROBATION, LARGE = 2.0, 10.0  # times the least step that can be judged
 PAUSE_S, LONGEST_PAUSE_S = 18.0, 300.0  # The first outlasts a command, so the device's own timer ends that.
 FORGIVEN_S = 900.0  # with no new fault, after which the last is not shown, and the pause is short again
+SHOWN_S = 30.0  # after its pause, at least: a meter with no sign passes any trial that exports nothing
 EASE_EVERY = 12  # response times: the least between two steps that are made only to test the meter
 
 
@@ -40,6 +41,7 @@ class _Moment(NamedTuple):
     told_kw: float
     battery_kw: float
     draw_kw: float  # the meter's figure and the solar's, so that curtailment hides no step
+    grid_kw: float
 
 
 @dataclass
@@ -50,6 +52,8 @@ class _Step:
     kw: float
     seen_s: float  # at the first sample after it
     is_clean: bool  # It is large beside the load's swing, and no step the other way may still be showing.
+    is_test: bool  # It was made only to test the meter.
+    is_trial: bool  # The meter was in doubt before it.
     battery_followed: bool = False
     battery_moved_s: float = math.inf
     meter_followed_s: float = math.inf
@@ -63,7 +67,7 @@ class _Step:
         if abs(battery_kw / self.kw) > STILL:
             self.battery_moved_s = min(self.battery_moved_s, now.time_s)
         self.meter_moved_kw = max(self.meter_moved_kw, abs(draw_kw))
-        if _matches(draw_kw, self.kw) or (battery_kw / self.kw > MATCH and _matches(draw_kw, battery_kw)):
+        if matches(draw_kw, self.kw) or (battery_kw / self.kw > MATCH and matches(draw_kw, battery_kw)):
             self.meter_followed_s = min(self.meter_followed_s, now.time_s)
 
     @property
@@ -74,13 +78,16 @@ class _Step:
     def is_mirrored(self, now: _Moment, is_suspected: bool) -> bool:
         """Whether the figures have moved opposite ways: by the same amount, unless that is suspected."""
         battery_kw, draw_kw = self._moves_kw(now)
-        if now.time_s > self.battery_moved_s + TRAILS_S or not _matches(abs(battery_kw), abs(self.kw)):
+        if now.time_s > self.battery_moved_s + TRAILS_S or not matches(abs(battery_kw), abs(self.kw)):
             return False
-        return (
-            draw_kw / battery_kw < -MATCH
-            if is_suspected
-            else self.is_clean and _matches(-draw_kw, battery_kw)
-        )
+        if is_suspected:
+            return draw_kw / battery_kw < -MATCH
+        return self.is_clean and (self.is_opposed(now) if self.is_test else matches(-draw_kw, battery_kw))
+
+    def is_opposed(self, now: _Moment) -> bool:
+        """Whether the battery has followed it, and the meter has moved the other way."""
+        battery_kw, draw_kw = self._moves_kw(now)
+        return battery_kw / self.kw > 1 - MATCH and -2 < draw_kw / battery_kw < -0.5
 
     def shows_frozen(self, now: _Moment) -> bool:
         """Whether a running battery's figure is the same to the last digit, though it was told to slow."""
@@ -103,6 +110,7 @@ class CrossCheck:
 
     def __init__(self) -> None:
         self.fault: Fault | None = None  # until both figures have followed a step
+        self._last_fault: Fault | None = None
         self._moments: deque[_Moment] = deque()
         self._commands: deque[tuple[float, float]] = deque()  # when each was sent, and its kW
         self._steps: list[_Step] = []
@@ -114,23 +122,35 @@ class CrossCheck:
         self._eased_kw = math.inf  # the most power, during a step that is made only as a test
         self._eased_s = -math.inf
         self._least_draw_kw = math.inf  # since a clean step was last followed
-        # The recent discharge that a figure of 0 did not show: when, and kW times seconds.
-        self._unshown: deque[tuple[float, float]] = deque()
+        self._meter_lag_s = 0.0  # behind the battery's figure, in the steps that both have followed
+        self._is_doubted = False  # The meter's sign may have changed. Only a step can tell.
 
-    def take_hidden_kws(self, now_s: float, last_s: float) -> float:
-        """The discharge that a figure of 0 hid in the `last_s`, once the meter has shown it to be stuck."""
-        if not (self.fault and self.fault.part == "battery" and self._is_recent(now_s)):
-            return 0.0
-        hidden, self._unshown = self._unshown, deque()
-        return sum(kws for time_s, kws in hidden if time_s >= now_s - last_s)
+    @property
+    def may_be_false(self) -> bool:
+        """Whether the last sample rests on a figure that has yet to pass its trial."""
+        is_running = bool(self._moments) and abs(self._moments[-1].battery_kw) >= self._least_step_kw
+        is_negative = bool(self._moments) and self._moments[-1].draw_kw < self._moments[-1].battery_kw
+        is_told = any(kw for _, kw in self._commands)
+        return (bool(self.fault) and is_told) or (self._is_doubted and (is_running or is_negative))
+
+    @property
+    def _is_on_probation(self) -> bool:
+        return bool(self.fault) or self._is_doubted
 
     def troubles(self, now_s: float) -> dict[str, str]:
         """The sentence for the faulty part, if any."""
-        return {self.fault.part: self.fault.sentence} if self.fault and self._is_recent(now_s) else {}
+        shown_s = FORGIVEN_S if self.fault else SHOWN_S
+        is_shown = now_s < self._paused_until_s + shown_s
+        return {self._last_fault.part: self._last_fault.sentence} if is_shown and self._last_fault else {}
 
     def _is_recent(self, now_s: float) -> bool:
         """Whether there has lately been a fault."""
         return now_s < self._paused_until_s + FORGIVEN_S
+
+    def confirm_doubt(self, now_s: float, sentence: str) -> None:
+        """The meter has failed another check. If its sign was in doubt, that is now a fault."""
+        if self._is_doubted and not self.fault:
+            self._stop(now_s, Fault("meter", sentence))
 
     def must_stop(self, now_s: float, setpoint_kw: float) -> bool:
         """Whether the battery must be stopped with no timer renewed, since it may not be taking its zeros."""
@@ -138,7 +158,7 @@ class CrossCheck:
 
     def allowed_kw(self, now_s: float, wanted_kw: float) -> float:
         """As much of a setpoint as may be sent."""
-        most_kw = min(self._eased_kw, PROBATION * self._least_step_kw if self.fault else math.inf)
+        most_kw = min(self._eased_kw, PROBATION * self._least_step_kw if self._is_on_probation else math.inf)
         return 0.0 if now_s < self._paused_until_s else min(max(wanted_kw, -most_kw), most_kw) + 0.0
 
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
@@ -152,8 +172,7 @@ class CrossCheck:
         """Take a sample. It is returned with no figure for the battery's power, if that is false."""
         if not math.isfinite(sum(sample[:3])):
             return sample
-        self._least_step_kw = max(PLAIN_MOVE * rated_kw, LEAST_MOVE_KW)
-        self._note_unshown(now_s, sample.battery_kw)
+        self._least_step_kw = least_step_kw(rated_kw)
         if not self._is_false(sample.battery_kw):
             self.fault = self.fault and self.fault._replace(false_kw=None)
             self._judge(now_s, sample, response_s)
@@ -161,14 +180,6 @@ class CrossCheck:
             self._moments.clear()
             return sample._replace(battery_kw=math.nan, trouble=self.fault.sentence)
         return sample
-
-    def _note_unshown(self, now_s: float, battery_kw: float) -> None:
-        is_idle = abs(battery_kw) < STILL * self._least_step_kw
-        while self._unshown and not (is_idle and self._unshown[0][0] > now_s - INTERVAL_S):
-            self._unshown.popleft()
-        if self._told_kw < 0 and is_idle:
-            told_s = min(now_s, self._told_until_s) - self._commands[-1][0]
-            self._unshown.append((now_s, -self._told_kw * told_s))
 
     def _is_false(self, battery_kw: float) -> bool:
         """Whether it still shows the power that the meter disproved. For a stopped battery, 0 is true."""
@@ -178,7 +189,8 @@ class CrossCheck:
     def _judge(self, now_s: float, sample: DeviceSample, response_s: float) -> None:
         is_told = now_s <= self._told_until_s  # If not, it may run by its own programme.
         told_kw = self._told_kw if is_told or self.fault else sample.battery_kw
-        now = _Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw)
+        now = _Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw, sample.grid_kw)
+        self._is_doubted |= self._has_flipped(now)
         self._least_draw_kw = min(self._least_draw_kw, now.draw_kw) if told_kw < 0 else now.draw_kw
         if now_s < self._paused_until_s:
             self._moments.clear()
@@ -187,6 +199,9 @@ class CrossCheck:
             self._is_overdue = bool(self._overrun(now, response_s))
             if fault := self._judge_steps(now, response_s) or self._overrun(now, max(response_s, LATE_S)):
                 self._stop(now_s, fault)
+            elif self._may_have_begun_to_export(now):
+                eased_kw = max(-told_kw - PROBATION * self._least_step_kw, 0.0)
+                self._eased_kw, self._eased_s = min(self._eased_kw, eased_kw), now_s
             elif abs(told_kw) <= self._eased_kw and not self._awaits_steps(now_s):
                 self._ease_if_untested(now, response_s)
         else:
@@ -194,6 +209,21 @@ class CrossCheck:
         self._moments.append(now)
         while self._moments[0].time_s < now_s - 2 * MAX_RESPONSE_S:
             self._moments.popleft()
+
+    def _has_flipped(self, now: _Moment) -> bool:
+        """Whether the meter has jumped to the opposite of its last figure, with the battery steady."""
+        if not (recent := self._since(now.time_s - LAG_S)) or abs(now.grid_kw) < self._least_step_kw:
+            return False
+        powers_kw = [now.battery_kw, *(each.battery_kw for each in recent)]
+        is_opposite = abs(now.grid_kw + recent[-1].grid_kw) < MATCH * abs(now.grid_kw)
+        return is_opposite and max(powers_kw) - min(powers_kw) < abs(now.grid_kw)
+
+    def _may_have_begun_to_export(self, now: _Moment) -> bool:
+        """Whether the meter has jumped to import under a discharge. A reversed one shows export so."""
+        last, step_kw = self._moments[-1], self._least_step_kw
+        most_export_kw = now.draw_kw - now.grid_kw - now.battery_kw  # with no demand at all
+        is_jump = last.grid_kw < step_kw and 2 * step_kw < now.grid_kw < most_export_kw + step_kw
+        return is_jump and max(now.told_kw, now.battery_kw) < -2 * step_kw
 
     def _awaits_steps(self, now_s: float) -> bool:
         """Whether a test must wait. Soon after a fault, a discharge that only grows does not hold it up."""
@@ -206,7 +236,8 @@ class CrossCheck:
     def _begin_step(self, now: _Moment, response_s: float) -> None:
         """Watch a change of setpoint that is large enough. On probation, a slow ramp counts as one."""
         before = self._moments[-1]
-        if self.fault and not self._steps:
+        is_ramp = self.fault or (self._is_doubted and abs(now.told_kw - before.told_kw) < self._least_step_kw)
+        if is_ramp and not any(step.is_trial or self.fault for step in self._steps):
             before = max(
                 reversed(self._since(now.time_s - 2 * TRAILS_S)),
                 key=lambda each: abs(now.told_kw - each.told_kw),
@@ -217,15 +248,16 @@ class CrossCheck:
         is_test = before.time_s == self._eased_s
         is_clean = is_test or self._load_swing_kw(before.time_s - TRAILS_S) < MATCH * abs(kw)
         is_clean &= all((each.told_kw - before.told_kw) / kw < MATCH for each in earlier)
-        self._steps.append(
-            _Step(before, kw, now.time_s, is_clean or (is_test and self._is_recent(now.time_s)))
-        )
+        is_clean |= is_test and self._is_recent(now.time_s)
+        self._steps.append(_Step(before, kw, now.time_s, is_clean, is_test, self._is_doubted))
 
     def _ease_if_untested(self, now: _Moment, response_s: float) -> None:
         """Make a step if none will come: on probation, or when a rise in the draw may really be export."""
         step_kw, recent = (1 + MATCH) * self._least_step_kw, self._since(now.time_s - 2 * TRAILS_S)
         has_risen = all(each.draw_kw > self._least_draw_kw + step_kw and each.told_kw < 0 for each in recent)
-        self._eased_kw = 0.0 if self.fault and abs(now.told_kw) >= self._least_step_kw else math.inf
+        self._eased_kw = (
+            0.0 if self._is_on_probation and abs(now.told_kw) >= self._least_step_kw else math.inf
+        )
         every_s = 2 * TRAILS_S if self._is_recent(now.time_s) else EASE_EVERY * response_s
         if has_risen and now.told_kw < -step_kw and now.time_s > self._eased_s + every_s:
             step_kw = max(step_kw, self._load_swing_kw(now.time_s - TRAILS_S) / MATCH)
@@ -239,19 +271,21 @@ class CrossCheck:
     def _judge_steps(self, now: _Moment, response_s: float) -> Fault | None:
         for step in self._steps[:]:
             step.note(now)
+            is_evidence = not self._may_trail(step, now)
+            self._is_doubted |= is_evidence and step.is_opposed(now)
             age_s = now.time_s - step.seen_s
             change = f"when its setpoint moved by {step.kw:+.1f} kW"
             if not step.battery_followed and age_s > RESPONSE_STEP_S and step.meter_followed_s == math.inf:
                 self._strikes = 0
             if step.is_followed:
-                self._steps.remove(step)
-                self.fault, self._strikes, self._mirrored = None, 0, 0
-                self._least_draw_kw = now.draw_kw if step.is_clean else self._least_draw_kw
-            elif step.is_mirrored(
-                now, is_suspected=self._mirrored > 0 or (step.is_clean and self._is_recent(now.time_s))
-            ):
+                self._pass(step, now)
+            elif is_evidence and step.is_mirrored(now, self._is_suspected(step, now)):
                 self._mirrored += 1
-                if self._mirrored < (2 if abs(step.kw) > LARGE * self._least_step_kw else STRIKES):
+                # Behind a late meter, a switching load has longer to fake a step.
+                is_plain = not self._meter_lag_s and (
+                    step.is_trial or abs(step.kw) > LARGE * self._least_step_kw
+                )
+                if self._mirrored < STRIKES - is_plain:
                     self._steps.clear()  # A load may have switched. A stop is safe, and is the next test.
                     self._eased_kw = 0.0 if now.told_kw else math.inf
                     return None
@@ -276,12 +310,7 @@ class CrossCheck:
                         "battery", f"its power is frozen: only the meter followed {change}", now.battery_kw
                     )
             elif age_s > response_s + 2 * TRAILS_S:
-                self._steps.remove(step)
-                # A meter that does not move at all is left to the validator.
-                is_blind = step.battery_followed and 0 < step.meter_moved_kw < STILL * abs(step.kw)
-                self._strikes, self._mirrored = self._strikes + 1 if is_blind else 0, 0
-                if self._strikes >= STRIKES:
-                    return Fault("meter", f"it did not show the battery, {change}: check the grid's unit")
+                return self._expire(step, now, change)
             elif (
                 step.shows_frozen(now)
                 and step.meter_followed_s < math.inf
@@ -289,6 +318,46 @@ class CrossCheck:
             ):
                 self._eased_kw = min(self._eased_kw, abs(now.told_kw))  # The load would seem to be back.
         return None
+
+    def _is_suspected(self, step: _Step, now: _Moment) -> bool:
+        """Whether any opposite move of the meter counts against it, and not only one of the step's size."""
+        return (self._mirrored > 0 and not self._meter_lag_s) or (
+            step.is_clean and self._is_recent(now.time_s)
+        )
+
+    def _expire(self, step: _Step, now: _Moment, change: str) -> Fault | None:
+        """End a step that the meter has not followed, though even a late one has settled by now."""
+        self._steps.remove(step)
+        # A meter that does not move at all is left to the validator.
+        is_blind = step.battery_followed and 0 < step.meter_moved_kw < STILL * abs(step.kw)
+        self._strikes = self._strikes + 1 if is_blind else 0
+        self._mirrored = self._mirrored + 1 if step.is_trial and step.is_opposed(now) else 0
+        if self._mirrored:
+            self._steps.clear()  # One change of load must not count twice.
+        if self._mirrored >= STRIKES:
+            return Fault("meter", f"it moved against the battery, {change}: check the grid's sign")
+        if self._strikes >= STRIKES:
+            return Fault("meter", f"it did not show the battery, {change}: check the grid's unit")
+        return None
+
+    def _pass(self, step: _Step, now: _Moment) -> None:
+        """Both figures have followed a step. A load may have faked that, if the demand is left below 0."""
+        self._steps.remove(step)
+        self.fault, self._strikes, self._mirrored = None, 0, 0
+        self._is_doubted &= not step.is_trial or now.draw_kw - now.battery_kw < -abs(step.kw)
+        lag_s = min(max(step.meter_followed_s - step.battery_moved_s, 0.0), TRAILS_S)
+        self._meter_lag_s = lag_s if step.is_clean else max(lag_s, self._meter_lag_s)
+        self._least_draw_kw = now.draw_kw if step.is_clean else self._least_draw_kw
+
+    def _may_trail(self, step: _Step, now: _Moment) -> bool:
+        """Whether a late meter can't be showing the step yet, or may be showing an earlier opposite move."""
+        if now.time_s < step.battery_moved_s + self._meter_lag_s - RESPONSE_STEP_S:
+            return True
+        start_s = step.before.time_s - self._meter_lag_s - RESPONSE_STEP_S
+        earlier = [each for each in self._since(start_s) if each.time_s < step.before.time_s]
+        return self._meter_lag_s > 0 and any(
+            (each.battery_kw - step.before.battery_kw) / step.kw > MATCH for each in earlier
+        )
 
     def _overrun(self, now: _Moment, response_s: float) -> Fault | None:
         """The fault of a battery that runs harder than any recent setpoint asks, or the other way."""
@@ -313,8 +382,15 @@ class CrossCheck:
     def _stop(self, now_s: float, fault: Fault) -> None:
         is_repeated = self._is_recent(now_s)
         self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S) if is_repeated else PAUSE_S
-        self.fault, self._strikes, self._paused_until_s = fault, 0, now_s + self._pause_s
+        self.fault = self._last_fault = fault
+        self._strikes, self._paused_until_s = 0, now_s + self._pause_s
 
 
-def _matches(found_kw: float, expected_kw: float) -> bool:
+def least_step_kw(rated_kw: float) -> float:
+    """The least move of a battery that even a coarse meter must show."""
+    return max(PLAIN_MOVE * rated_kw, LEAST_MOVE_KW)
+
+
+def matches(found_kw: float, expected_kw: float) -> bool:
+    """Whether a power is the expected one, within MATCH of it."""
     return abs(found_kw - expected_kw) <= MATCH * abs(expected_kw)

@@ -159,12 +159,10 @@ def _demand_range_kw(state, uptime_s, sample):  # type: ignore[no-untyped-def]
     if sample.solar_kw >= AT_LIMIT * least_limit_kw:  # It may have followed any of those limits since.
         least_solar_kw, most_solar_kw = min(least_solar_kw, least_limit_kw), max(most_solar_kw, most_limit_kw)
     most_solar_kw = sample.solar_kw if state.prompt_steps > 0 else most_solar_kw
-    least_kw, most_kw = _recent(state, _BATTERY, uptime_s - METER_LATE_S)
+    most_kw = _recent(state, _BATTERY, uptime_s - METER_LATE_S)[1]
     least_set_kw, most_set_kw = _recent(state, _SETPOINT, uptime_s - METER_LATE_S)
-    if state.prompt_steps > 0:  # The meter is not late. The battery's figure still may be.
-        least_kw = sample.battery_kw
-    least_kw = min(least_kw, sample.battery_kw + sample.setpoint_kw - most_set_kw)
-    least_kw = sample.battery_kw if state.meter_sync_score > 0 else least_kw
+    # A rise in the battery's figure excuses no fall in demand. A late meter then only delays a higher limit.
+    least_kw = sample.battery_kw + min(sample.setpoint_kw - most_set_kw, 0.0) * (state.meter_sync_score <= 0)
     most_kw = max(most_kw, sample.battery_kw + sample.setpoint_kw - least_set_kw)
     grid_kw = sample.demand_kw - sample.solar_kw + sample.battery_kw
     return grid_kw + least_solar_kw - most_kw, grid_kw + most_solar_kw - least_kw

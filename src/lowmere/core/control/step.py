@@ -192,6 +192,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     over_kw = min(battery.kw, state.load_kw - bounds.share_kw)
     if over_kw > most_out_kw and over_kw * STEADY_S > _spare_kw(state, bounds.share_kw) * covered_s:
         most_out_kw = over_kw
+    # A guess that the meter is late may only make discharge smaller. The battery's figure may be late too.
+    most_out_kw = min(most_out_kw, shown_load_kw + max(sample.battery_kw - sample.setpoint_kw, 0.0))
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0
 
 

@@ -108,13 +108,6 @@ def highest_load_kw(state: Any) -> float:
     return float(state["recent"][: state["count"], LOAD].max())
 
 
-def add_discharge(state: Any, kws: float) -> None:
-    """Count discharge that the battery's figure hid, in kW times seconds, as demand in this interval."""
-    if kws and (covered_s := state["mean"][COVERED]):
-        state["mean"][DEMAND] += kws / covered_s
-        state["mean"][BATTERY] -= kws / covered_s
-
-
 def resume(state: Any, mean: IntervalMean) -> None:
     """Take up an interval that was in progress before a restart."""
     state["mean"] = (*mean[:3], *mean.mean, mean.saving)

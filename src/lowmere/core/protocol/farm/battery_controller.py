@@ -174,6 +174,10 @@ class BatteryController:
         """The farm's draw and its battery's power, for the live sum; None with no sound and recent sample."""
         return self._believed[1:] if uptime_s <= self._believed[0] + self.sample_life_s else None
 
+    def withhold_live_kw(self) -> None:
+        """Keep the last sample out of the live sum, since its meter is at fault."""
+        self._believed = -math.inf, 0.0, 0.0
+
     def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
         self._interval = int(moment.now_s // INTERVAL_S)

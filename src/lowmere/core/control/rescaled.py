@@ -1,0 +1,154 @@
+"""Finding a meter's or a solar inverter's figure whose unit or sign has changed. Pure: samples go in.
+
+A gateway's update can turn W into kW, or reverse a sign. Each finding here lasts only while the figure
+itself shows it, so none needs a trial to end. A figure that is found false is returned as missing.
+cross_check.py finds the changes that only a step of the battery shows.
+"""
+
+import math
+from collections import deque
+from itertools import islice
+from typing import NamedTuple
+
+from lowmere.core.control.battery_response import LEAST_KW
+from lowmere.core.control.cross_check import PROBATION, TRAILS_S, least_step_kw, matches
+from lowmere.core.control.export import SOLAR_LATE_S
+from lowmere.core.control.meter_validator import LAG_S, NEGATIVE, explain
+from lowmere.core.grid.samples import NIGHT_DRAW_KW, DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.site import MOST_CONNECTIONS, Site
+
+KILO = 1000.0
+SIZES = 4.0  # times the larger of a farm's share and its battery's kW: more than it is likely to draw
+ERROR = 0.1  # of the solar's and the battery's power, which may be measured before the inverter's losses
+KEPT_S = SOLAR_LATE_S + LAG_S  # for which sound figures can be out of step
+_UNIT = "is its `unit` in [driver] W where the device gives kW?"
+
+
+class _Onset(NamedTuple):
+    """The last sample before a figure became 1,000 times smaller, or the first that looked so."""
+
+    sample: DeviceSample
+    proved_s: float = math.inf  # from when that counts as a fault
+
+
+class RescaleWatch:
+    """Give it each sample. It says which figures are false, and what the battery may do meanwhile."""
+
+    def __init__(self) -> None:
+        self.troubles: dict[str, str] = {}  # a sentence for "meter" or "solar", of the last sample
+        self.is_in_doubt = False  # whether the last sample may be false, though no fault is proved yet
+        self.is_out_of_step = False  # whether its demand is below zero, but a late figure could explain that
+        self._recent: deque[tuple[float, DeviceSample]] = deque()
+        self._grid_kw: deque[float] = deque(maxlen=3)  # the meter's last figures, without repeats
+        self._faint_meter: _Onset | None = None
+        self._faint_solar: _Onset | None = None
+
+    def allowed_kw(self, wanted_kw: float, site: Site) -> float:
+        """As much of a setpoint as is safe behind a meter that may be 1,000 times too small.
+
+        That change moves a sound meter out of the doubt, and proves the fault of any other.
+        """
+        most_kw = PROBATION * least_step_kw(site.battery.kw)
+        return min(max(wanted_kw, 0.0), most_kw) if self._faint_meter else wanted_kw
+
+    def checked(self, now_s: float, sample: DeviceSample, site: Site) -> DeviceSample:
+        """Take a sample. It is returned without a figure that is false."""
+        self.troubles, self.is_in_doubt, self.is_out_of_step = {}, False, False
+        while len(self._recent) > 1 and self._recent[1][0] <= now_s - KEPT_S:
+            self._recent.popleft()
+        if self._recent and self._recent[-1][0] < now_s - LAG_S:
+            self._recent.clear()
+        if math.isfinite(sum(sample[:3])):
+            self._watch_meter(now_s, sample, site)
+            self._watch_solar(now_s, sample, site)
+            self._recent.append((now_s, sample))
+        if trouble := self._solar_trouble(now_s, sample, site):
+            self.troubles["solar"] = trouble
+            sample = SampleWithoutSolar(*sample._replace(solar_kw=0.0, trouble=trouble))
+        if trouble := self._meter_trouble(now_s, sample, site):
+            self.troubles["meter"] = trouble
+            sample = sample._replace(grid_kw=math.nan, trouble=trouble)
+        return sample
+
+    def _watch_meter(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        """Under a battery that holds it near 0, only a meter's noise shows that it has shrunk."""
+        grid_kw, step_kw, last = sample.grid_kw, least_step_kw(site.battery.kw), self._last(sample)
+        if grid_kw not in self._grid_kw:
+            self._grid_kw.append(grid_kw)
+        if abs(grid_kw) > (faint_kw := _faint_kw(site)):
+            self._faint_meter = None
+            return
+        is_quiet = len(self._grid_kw) == 3 and max(self._grid_kw) - min(self._grid_kw) < step_kw / KILO
+        if not self._faint_meter and (is_quiet or _has_shrunk(last.grid_kw, grid_kw, step_kw)):
+            self._faint_meter = _Onset(last)
+        if onset := self._faint_meter:
+            was = onset.sample
+            moved_kw = abs(sample.battery_kw - sample.solar_kw - was.battery_kw + was.solar_kw)
+            if is_quiet and abs(was.grid_kw) > step_kw:
+                onset = onset._replace(proved_s=min(onset.proved_s, now_s))
+            elif min(moved_kw, abs(sample.battery_kw - was.battery_kw)) > max(3 * faint_kw, LEAST_KW):
+                onset = onset._replace(proved_s=min(onset.proved_s, now_s + TRAILS_S))
+            self._faint_meter = onset
+            self.is_in_doubt = abs(was.grid_kw) > step_kw or abs(sample.battery_kw) > step_kw
+
+    def _watch_solar(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        """When the sun truly goes, the meter shows that too, if a little before or after."""
+        if isinstance(sample, SampleWithoutSolar):
+            return
+        last, onset = self._last(sample), self._faint_solar
+        if not onset and _has_shrunk(last.solar_kw, sample.solar_kw, least_step_kw(site.battery.kw)):
+            earliest = sorted((each for _, each in islice(self._recent, 5)), key=_load_kw)
+            onset = _Onset(earliest[len(earliest) // 2]._replace(solar_kw=last.solar_kw), now_s + LAG_S)
+        if onset and now_s < onset.proved_s:
+            was, half_kw = onset.sample, onset.sample.solar_kw / 2
+            most_kw = max(sample.grid_kw, *(each.grid_kw for _, each in self._recent))
+            is_shown = min(_load_kw(sample) - _load_kw(was), most_kw - was.grid_kw) > half_kw
+            onset, self.is_in_doubt = None if is_shown else onset, self.is_in_doubt or not is_shown
+        self._faint_solar = onset if sample.solar_kw <= _most_kw(site) / KILO else None
+
+    def _solar_trouble(self, now_s: float, sample: DeviceSample, site: Site) -> str:
+        # What is impossible in either sign is the validator's.
+        if NIGHT_DRAW_KW < -sample.solar_kw <= MOST_CONNECTIONS * max(site.connection_kw):
+            return f"solar reads {sample.solar_kw:.1f} kW: reverse its sign"
+        if (onset := self._faint_solar) and now_s >= onset.proved_s:
+            return f"solar fell 1,000 times from {onset.sample.solar_kw:.1f} kW, unseen by the meter: {_UNIT}"
+        return ""
+
+    def _meter_trouble(self, now_s: float, sample: DeviceSample, site: Site) -> str:
+        if self._faint_meter and now_s >= self._faint_meter.proved_s:
+            return f"it reads only {sample.grid_kw:.3f} kW, whatever the farm draws: {_UNIT}"
+        if isinstance(sample, SampleWithoutSolar) or not math.isfinite(sample.demand_kw):
+            return ""
+        step_kw = least_step_kw(site.battery.kw)
+        # A battery holds the meter near 0, where its noise, made 1,000 times larger, would pass for load.
+        self.is_in_doubt |= sample.grid_kw > 2 * site.import_kw and any(
+            each.grid_kw < site.import_kw and abs(each.battery_kw) > step_kw for _, each in self._recent
+        )
+        lately = [each for time_s, each in self._recent if time_s >= now_s - SOLAR_LATE_S]
+        is_lasting = self._recent[0][0] <= now_s - SOLAR_LATE_S
+        solar_kw = max(each.solar_kw for each in lately)
+        is_lasting &= (most_demand_kw := max(map(_load_kw, lately)) + solar_kw) < 0
+        self.is_out_of_step = sample.demand_kw < 0 and not (is_lasting or sample.trouble)
+        error_kw = step_kw + ERROR * (abs(solar_kw) + abs(sample.battery_kw))
+        return explain(NEGATIVE, sample, site) if is_lasting and most_demand_kw < -error_kw else ""
+
+    def _last(self, sample: DeviceSample) -> DeviceSample:
+        return self._recent[-1][1] if self._recent else sample
+
+
+def _has_shrunk(was_kw: float, now_kw: float, least_kw: float) -> bool:
+    return abs(was_kw) > least_kw and matches(KILO * now_kw, was_kw)
+
+
+def _load_kw(sample: DeviceSample) -> float:
+    return sample.grid_kw - sample.battery_kw
+
+
+def _faint_kw(site: Site) -> float:
+    """The most that a meter is likely to read if it is 1,000 times too small."""
+    return min(2 * max(site.connection_kw), SIZES * max(site.share_kw, site.battery.kw)) / KILO
+
+
+def _most_kw(site: Site) -> float:
+    """The most solar that the farm could export, store and use."""
+    return sum(site.connection_kw) + site.battery.kw
