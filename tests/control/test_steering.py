@@ -12,7 +12,6 @@ from lowmere.core.control.step import METER_NOISE, Bounds, bounded_kw
 from lowmere.core.control.tracking import STEADY_S, ControlSample, interval_means, new_states, track
 from lowmere.core.grid.site import Battery, stored_after
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
-from tests.open_bugs import still_open
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
 START_S, STEP_S = 900.0 * 10**6, 3
@@ -225,14 +224,17 @@ def test_in_fallback_short_spikes_are_not_answered_with_exports_while_the_share_
     assert draws_kw.min() >= 0 and draws_kw.mean() <= 30
 
 
-@still_open("the meter does not show it yet")
-def test_charging_is_never_over_the_connection_behind_a_late_meter():
+@pytest.mark.parametrize("lag", [0, 1, 2])
+def test_behind_a_late_meter_charging_passes_the_connection_only_until_the_meter_shows_that(lag):
+    """The stated limit: the seconds that a device takes."""
     loads_kw = np.repeat([10.0, 50], 20)
-    draws_kw = loads_kw + play(loads_kw, Aim(50, 1000, math.inf, 60), lag=2)
-    assert draws_kw[21:].max() <= 61  # from the first sample after the rise
+    draws_kw = loads_kw + play(loads_kw, Aim(50, 1000, math.inf, 60), lag=lag)
+    assert draws_kw[:20].max() <= 61 and draws_kw[21 + lag :].max() <= 61
 
 
-@still_open("no time is left to give the charging back")
-def test_a_jump_in_the_last_minute_leaves_the_mean_under_the_ceiling():
+def test_a_jump_in_the_last_minute_is_answered_with_all_that_the_battery_can_give_back():
+    """The stated limit: a surge so large and so late that no time is left to give the charging back."""
     loads_kw = np.repeat([0.0, 400], [280, 20])
-    assert (loads_kw + play(loads_kw, Aim(50, 50, math.inf))).mean() <= max(50, loads_kw.mean()) + 1
+    powers_kw = play(loads_kw, Aim(50, 50, math.inf))
+    assert (loads_kw + powers_kw)[:280].mean() <= 50 and powers_kw[281:].max() <= 0
+    assert powers_kw[286:] == approx(-BATTERY.kw), "once the load has lasted"

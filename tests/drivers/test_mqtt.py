@@ -347,3 +347,22 @@ async def test_readings_count_again_after_a_late_receipt_though_no_command_follo
             await driver.command(50, 15)
         broker.resume()
         await read_until(driver, all_heard)
+
+
+async def test_a_grid_reading_whose_own_time_is_old_counts_as_silent(farm):
+    grid, clock = {"topic": "dated", "path": "kw", "unit": "kW", "time_path": "time"}, SetClock()
+    clock.seconds = 1e9
+    async with opened(farm.driver_table | {"grid": grid}, clock=clock) as driver:
+        assert not driver.has_undated_meter
+        await driver.read()
+        for stamp, trouble in (1e9 - 30, "is 30 s old"), ("noon", "no usable time"):
+            farm.publish("dated", json.dumps({"kw": 40, "time": stamp}))
+            assert math.isnan(
+                (await read_until(driver, lambda now, text=trouble: text in now.trouble)).grid_kw
+            )
+        farm.publish("dated", json.dumps({"kw": 41, "time": 1e9 - 8}))
+        await read_until(driver, lambda sample: sample.grid_kw == 41)
+        clock.seconds += 3
+        assert math.isnan((await driver.read()).grid_kw)
+    async with opened(farm.driver_table) as driver:
+        assert driver.has_undated_meter

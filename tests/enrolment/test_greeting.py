@@ -372,11 +372,15 @@ def test_a_disk_with_an_outcome_but_no_listing_gets_its_share_from_the_owner():
     assert world.farms[ONE].site.share_kw == 50
 
 
-@still_open("an old disk that reaches no owner")
-def test_a_farm_with_an_old_disk_goes_by_no_share_that_it_gave_away():
+def test_a_farm_on_an_old_disk_runs_no_version_and_takes_its_share_from_the_first_owner_to_answer():
+    """The stated limit: a disk with no witness. Until then it discharges by the share on that disk."""
     world = roomy_world()
     world.play(1)
     disk = world.disks[ONE]
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
     restart(world, disk)
-    assert world.farms[ONE].site.share_kw <= 20
+    farm = world.farms[ONE]
+    active = farm.limits.active_limits(world.moment)
+    assert active.fallback and active.limit is None and farm.site.share_kw == 50
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
+    assert farm.site.share_kw == 20

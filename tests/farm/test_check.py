@@ -198,6 +198,21 @@ async def test_it_backs_off_when_the_load_takes_the_farm_over_its_connection(aft
     assert sum(kw > 0 for _, kw, _ in installation.commands) == charging
 
 
+@pytest.mark.parametrize(("delay_s", "lag_s"), [(30, 0), (16, 0), (9, 9)])
+async def test_a_step_that_shows_late_fails_unless_the_meters_readings_have_times(delay_s, lag_s):
+    """A gateway that delays all its readings looks just like a battery that obeys late."""
+    with pytest.raises(Failed, match="time_path"):
+        await checked(late := Installation(delay_s=delay_s, meter_lag_s=lag_s, has_undated_meter=True))
+    assert not any(kw > 0 for _, kw, _ in late.commands)
+    await checked(Installation(delay_s=delay_s, meter_lag_s=lag_s))
+
+
+@pytest.mark.parametrize(("delay_s", "lag_s"), [(0, 0), (2, 10), (14, 0)])
+async def test_a_meter_with_no_times_passes_if_it_shows_a_step_in_time(delay_s, lag_s):
+    said = await checked(Installation(delay_s=delay_s, meter_lag_s=lag_s, has_undated_meter=True))
+    assert "the meter showed that within" in said
+
+
 async def test_nothing_is_commanded_when_only_reading_or_with_no_battery():
     await checked(reading := Installation(), read_only=True)
     await checked(bare := Installation(stored_kwh=math.nan), replace(SITE, battery=Battery(0, 0, 1, 0)))

@@ -139,7 +139,9 @@ def check(
     settings, folder, clock = read_config(config, Installation), config.resolve().parent, WallClock()
     with naming(config):
         its_clock = FastClock() if settings.driver.get("kind") == "mqtt" else clock
-        driver = open_driver(settings.driver, DriverContext(settings.site, folder, read_only, its_clock))
+        driver = open_driver(
+            settings.driver, DriverContext(settings.site, folder, read_only, its_clock, clock)
+        )
         passed, site = whole_pass(config), site_to_check(config)
     with writing(data_dir := folder / settings.data_dir):
         if is_claimed(data_dir):

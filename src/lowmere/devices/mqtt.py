@@ -1,11 +1,13 @@
 """MQTT: how to reach a broker and stay connected, what a payload means, and how a setpoint is written."""
 
 import asyncio
+import contextlib
 import math
 import re
 import select
 import ssl
 from collections.abc import Awaitable, Callable
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from string import Template
@@ -28,6 +30,7 @@ TIMEOUT_S = 3.0
 RETRY_S = 1.0
 _KEEPALIVE_S = 5  # A broker sends the will of a client that is silent for 1.5 times this.
 Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # no wildcards
+_MILLISECONDS_FROM = 1e11  # As Unix seconds, that is thousands of years away.
 POWER_STALE_S = 10.0  # The control step allows for a power figure that is this late, and no later.
 StaleAfter = Annotated[float, Meta(gt=0, le=900)]
 # Not JSON, but many devices write a missing figure so. Strings are matched too, so that they stay whole.
@@ -184,6 +187,16 @@ def value_at(payload: bytes, path: str) -> Any:
         return _follow(payload, path)
     except (*_UNREADABLE, KeyError):
         return None
+
+
+def unix_s(value: object) -> float:
+    """A payload's time, or NaN. One with no offset could be of any zone."""
+    with contextlib.suppress(ValueError, OverflowError):
+        if isinstance(value, str) and (time := datetime.fromisoformat(value)).tzinfo:
+            return time.timestamp()
+        if isinstance(value, int | float) and not isinstance(value, bool):
+            return value / 1e3 if value > _MILLISECONDS_FROM else float(value)
+    return math.nan
 
 
 def lacks_key(payload: bytes, path: str) -> bool:

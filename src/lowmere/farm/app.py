@@ -64,9 +64,10 @@ class FarmApp:
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         backup = BackupGuard(driver, passed)
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
-        runs_alone = self._passed.has_own_programme
+        is_undated = driver.has_undated_meter and not self._passed.is_for_stand_ins
+        findings = is_tried, self._passed.has_own_programme, is_undated
         self.loop = ControlLoop(
-            self.round_client, driver, self._writer, clock, config.shadow, backup, is_tried, runs_alone
+            self.round_client, driver, self._writer, clock, config.shadow, backup, *findings
         )
         self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
         self.loop.battery.has_unproved_figure = bool(self._passed.untried_kw)  # until the logbook is read

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, UNDATED_ANSWER_S, DeviceSample, Driver
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,
@@ -235,7 +235,7 @@ class _Check:
                 bench.say(f"           charging at {setpoint_kw:.1f} kW: watch the battery's own display")
             idle = await bench.settle_at_zero()
             bench.keep_within_connection(idle.grid_kw + abs(setpoint_kw))  # Its sign may be wrong.
-            moved = await bench.await_move(setpoint_kw)
+            sent_s, moved = bench.clock.uptime_s(), await bench.await_move(setpoint_kw)
             deadline_s = bench.clock.uptime_s() + METER_LAG_S
             while True:
                 rise_kw = moved.grid_kw + moved.solar_kw - idle.grid_kw - idle.solar_kw
@@ -247,11 +247,22 @@ class _Check:
                     f"{name:<11}told {setpoint_kw:.1f} kW: the battery reads {moved.battery_kw:.1f} kW, "
                     f"and the meter moved by {rise_kw:+.1f} kW"
                 )
+                self._time_meter(bench.clock.uptime_s() - sent_s - STEADY_SAMPLES * SAMPLE_S)
                 return
         raise Failed(
             f"told {setpoint_kw:.1f} kW, the battery read {moved.battery_kw:.1f} kW, and the meter moved by "
             f"{rise_kw:+z.1f} kW: {fault}"
         )
+
+    def _time_meter(self, delay_s: float) -> None:
+        """A delay before the broker looks like a slow battery, but it also hides load from the controller."""
+        self._bench.say(f"           the meter showed that within {math.ceil(delay_s)} s")
+        if delay_s > UNDATED_ANSWER_S and getattr(self._bench.driver, "has_undated_meter", False):
+            raise Failed(
+                f"the meter took {delay_s:.0f} s to show a step, and may take {UNDATED_ANSWER_S} s, so its "
+                "readings may be old: make its gateway prompt, or if the battery is what is slow, give "
+                "`driver.grid.time_path`"
+            )
 
     def _fault(self, setpoint_kw: float, battery_kw: float, rise_kw: float) -> str:
         """What is wrong with the signs and scales; empty if nothing is."""

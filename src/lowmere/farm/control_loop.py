@@ -7,7 +7,7 @@ import math
 import secrets
 
 from lowmere.core.control import tracking
-from lowmere.core.control.cross_check import CrossCheck
+from lowmere.core.control.cross_check import PROBATION, CrossCheck, least_step_kw
 from lowmere.core.control.dispatch import has_battery
 from lowmere.core.control.rescaled import RescaleWatch
 from lowmere.core.grid.samples import SampleWithoutSolar
@@ -16,7 +16,7 @@ from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
 from lowmere.core.secagg.live.values import TICK_S
-from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.devices.batteries import UNDATED_ANSWER_S, DeviceSample, ReservingDriver
 from lowmere.devices.units import stored_kwh
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
@@ -46,6 +46,7 @@ class ControlLoop:
         backup: BackupGuard,
         is_battery_tried: bool,
         was_seen_to_run_alone: bool,
+        has_undated_meter: bool,
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -55,6 +56,7 @@ class ControlLoop:
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.backup = backup
         self._was_seen_to_run_alone = was_seen_to_run_alone  # by the check, after a command had run out
+        self._has_undated_meter = has_undated_meter  # whose readings may have been delayed unseen
         self._is_battery_tried = is_battery_tried  # by the check, which may have seen only a meter
         self._cross_check = CrossCheck()
         self._rescale_watch = RescaleWatch()
@@ -142,7 +144,7 @@ class ControlLoop:
         self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
         troubles = await self._send(command) | await self._limit_solar(command) | command.troubles
         self.battery.has_own_programme = self._has_own_programme
-        troubles |= figures
+        troubles |= self._late_meter_trouble() | figures
         if has_battery(self.battery.site) and not self._is_battery_tried:
             troubles["battery"] = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
         if self.backup.trouble:
@@ -187,6 +189,16 @@ class ControlLoop:
     @property
     def _is_commanding(self) -> bool:
         return self.battery.site.battery.kwh > 0 and self._is_battery_tried and not self._shadow
+
+    def _late_meter_trouble(self) -> dict[str, str]:
+        """The check's limit on a meter whose readings have no time, for a delay that began after it."""
+        response_s = self.battery.response.measured_s or 0
+        if not (self._has_undated_meter and response_s > UNDATED_ANSWER_S + RESPONSE_STEP_S):
+            return {}
+        return {
+            "meter": f"a command takes {response_s:g} s to show, so readings may be old, and the battery "
+            "charges at a tenth of its power: make the gateway prompt, or give `driver.grid.time_path`"
+        }
 
     def _is_in_doubt(self) -> bool:
         """Whether the last sample's demand may be false."""
@@ -250,6 +262,8 @@ class ControlLoop:
     def _allowed(self, command: BatteryCommand) -> BatteryCommand:
         setpoint_kw = self._cross_check.allowed_kw(self._clock.uptime_s(), command.setpoint_kw)
         setpoint_kw = self._rescale_watch.allowed_kw(setpoint_kw, self.battery.site)
+        if self._late_meter_trouble():  # Only a move of the battery can show that the delay has ended.
+            setpoint_kw = min(setpoint_kw, PROBATION * least_step_kw(self.battery.site.battery.kw))
         setpoint_kw = setpoint_kw if self._is_battery_tried else 0.0
         if setpoint_kw != command.setpoint_kw:
             self.battery.control_state["setpoint_kw"] = setpoint_kw

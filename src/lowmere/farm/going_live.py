@@ -46,7 +46,7 @@ class Pass(Struct, frozen=True):
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
     has_panels: bool = False  # by the [driver] table's own word
     has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
-    # No check sets this. The devices are a test's, whose gauge is exact, so the backup needs no reserve.
+    # No check sets this. The devices are a test's, with an exact gauge and prompt readings.
     is_for_stand_ins: bool = False
 
     def unproved(self, logbook: FarmDatabase) -> list[str]:

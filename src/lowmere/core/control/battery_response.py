@@ -79,7 +79,7 @@ class BatteryResponse:
     """
 
     def __init__(self, measured_s: int | None = None) -> None:
-        self._measured_s = measured_s
+        self.measured_s = measured_s  # the response time, once a move has shown it
         self._was_asked = False  # to make a move that should show
         self._errors_kw = np.zeros(len(DELAYS_S))
         self._setpoints: deque[tuple[float, float]] = deque()  # from when, and kW; the last is a lapse
@@ -96,12 +96,12 @@ class BatteryResponse:
     @property
     def reported_s(self) -> int | None:
         """The response time. 0 if the battery is not being steered, and None if it has yet to answer."""
-        return 0 if self.trouble else self._measured_s or (None if self._was_asked else 0)
+        return 0 if self.trouble else self.measured_s or (None if self._was_asked else 0)
 
     @property
     def assumed_s(self) -> float:
         """The response time to allow for: the longest, until one has been measured."""
-        return self._measured_s or MAX_RESPONSE_S
+        return self.measured_s or MAX_RESPONSE_S
 
     @property
     def awaits_meter(self) -> bool:
@@ -201,8 +201,8 @@ class BatteryResponse:
         self._errors_kw = fade * self._errors_kw + errors_kw
         is_likely = self._errors_kw <= 1.25 * self._errors_kw.min() + noise_kw
         likely_s = [each for each, is_so in zip(DELAYS_S, is_likely, strict=True) if is_so]
-        if self._measured_s not in likely_s and len(likely_s) < len(DELAYS_S):
-            self._measured_s = likely_s[-1]
+        if self.measured_s not in likely_s and len(likely_s) < len(DELAYS_S):
+            self.measured_s = likely_s[-1]
 
     def _error_kw(self, delay_s: float, now_s: float, battery_kw: float) -> float:
         """How far a sample is from what a delay of up to RESPONSE_STEP_S under `delay_s` would give."""

@@ -18,6 +18,8 @@ __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "Reservin
 ENTRY_POINT_GROUP = "lowmere.drivers"
 # That a battery with a fixed timeout may take to stop: a grant is used for 25 s, and must be over in 30.
 LONGEST_WATCHDOG_S = 5
+# From a command until a meter whose readings have no time must show it. Any longer, and they may be old.
+UNDATED_ANSWER_S = 15
 _BUILT_IN = {
     "sunspec": f"{__name__}.sunspec:KIND [modbus]",
     "modbus": f"{__name__}.modbus:KIND [modbus]",
@@ -71,6 +73,7 @@ class DriverContext(NamedTuple):
     folder: Path  # where relative paths in the config start
     shadow: bool  # If so, the driver writes nothing, not even a zero.
     clock: Clock
+    true_clock: Clock | None = None  # to date readings by, if `clock` is set ahead for a check
 
 
 def open_driver(table: dict[str, Any], farm: DriverContext) -> ReservingDriver:

@@ -35,6 +35,7 @@ class GuardedDriver:
         self._driver, self._shadow, self._clock = driver, shadow, clock
         self.can_curtail = bool(getattr(driver, "can_curtail", False))
         self.has_outside_watchdog = bool(getattr(driver, "has_outside_watchdog", False))
+        self.has_undated_meter = bool(getattr(driver, "has_undated_meter", False))
         self.reads_solar = bool(getattr(driver, "reads_solar", True))
         self._confirmed: tuple[float, float] | None = 0.0, 0.0  # the setpoint and its hold; None in doubt
         self._flight: asyncio.Future[None] | None = None  # the last command or stop

@@ -16,6 +16,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.protocol.meter_messages import StampedAges
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.mqtt_discovery import HomeAssistant
 from lowmere.devices.config import NoSolar
@@ -32,17 +33,26 @@ from lowmere.devices.mqtt import (
     Topic,
     TopicSource,
     lacks_key,
+    unix_s,
+    value_at,
 )
+from lowmere.runtime.clock import Clock
 from lowmere.runtime.config import BadConfig
 
 _SOLAR_STALE_S = 30.0
 _ECHO_S = 1.0  # for the inverter to report a reserve that it was sent
 
 
+class GridPower(Power, frozen=True):
+    """The topic of the farm's meter."""
+
+    time_path: str = ""  # to when it was measured: Unix seconds or milliseconds, or ISO 8601 with an offset
+
+
 class MqttConfig(Broker, frozen=True):
     """A [driver] table of the kind "mqtt"."""
 
-    grid: Power
+    grid: GridPower
     battery: Power
     stored: StoredEnergy
     setpoint: Setpoint
@@ -58,17 +68,23 @@ class _Figure:
 
     def __init__(self, name: str, source: TopicSource, stale_s: float) -> None:
         self.name, self.source, self._stale_s = name, source, stale_s
+        self._time_path, self._ages = getattr(source, "time_path", ""), StampedAges()
         self.forget()
 
     def forget(self) -> None:
         self._payload: bytes | None = None
-        self._heard_s = -math.inf
+        self._heard_s, self._age_s = -math.inf, 0.0  # The age is on arrival; NaN if its time is unreadable.
 
-    def hear(self, now_s: float, message: Message) -> None:
+    def hear(self, clock: Clock, message: Message) -> None:
+        now_s = clock.uptime_s()
         if message.retain and self._stale_s < math.inf:
             return  # The broker kept it from before we subscribed, so it may be of any age.
         if not (self._is_fresh(now_s) and lacks_key(message.payload, self.source.path)):
             self._payload, self._heard_s = message.payload, now_s
+            if self._time_path:
+                stamp_s = unix_s(value_at(message.payload, self._time_path))
+                is_read = math.isfinite(stamp_s)
+                self._age_s = self._ages.age_s(now_s, clock.now_s(), stamp_s) if is_read else math.nan
 
     def value(self, now_s: float, meaning: Callable[[bytes], float]) -> tuple[float, str]:
         """The figure, or NaN and why."""
@@ -76,6 +92,10 @@ class _Figure:
         if self._payload is None or not self._is_fresh(now_s):
             when = f"in the last {self._stale_s:g} s" if self._stale_s < math.inf else "yet; have it retained"
             return math.nan, f"no {where} {when}"
+        if math.isnan(self._age_s):
+            return math.nan, f"no usable time in the {where}: {self._payload[:60]!r}"
+        if self._time_path and (age_s := now_s - self._heard_s + self._age_s) > self._stale_s:
+            return math.nan, f"the {where} is {age_s:.0f} s old: look at its gateway, and at both clocks"
         value = meaning(self._payload)
         return value, f"no usable {where} in {self._payload[:60]!r}" if math.isnan(value) else ""
 
@@ -111,6 +131,7 @@ class MqttDriver:
         if config.solar_limit and config.solar_limit.topic in {*self._topics, config.setpoint.topic}:
             raise BadConfig("`driver.solar_limit.topic` must differ from the other topics")
         self.can_curtail = config.solar_limit is not None
+        self.has_undated_meter = not config.grid.time_path
         self._home = None
         if config.home_assistant and not farm.shadow:
             self._home = HomeAssistant(config.discovery_prefix, farm.site.site_id)
@@ -266,7 +287,7 @@ class MqttDriver:
     async def _hear(self, client: Client, message: Message) -> None:
         for figure in self._figures.values():
             if figure.source.topic == message.topic.value:
-                figure.hear(self._farm.clock.uptime_s(), message)
+                figure.hear(self._farm.true_clock or self._farm.clock, message)
         if message.topic.value not in self._topics and message.payload == b"online" and not message.retain:
             await self._announce(client)
 

@@ -16,6 +16,7 @@ class ReloadingDriver:
         self._driver_for, self._machine = driver_for, machine
         self._battery, self._driver = machine.site.battery, driver_for(machine.site)
         self.reads_solar = getattr(self._driver, "reads_solar", True)  # or is told that there is none
+        self.has_undated_meter = getattr(self._driver, "has_undated_meter", False)
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
