@@ -238,3 +238,16 @@ def test_a_jump_in_the_last_minute_is_answered_with_all_that_the_battery_can_giv
     powers_kw = play(loads_kw, Aim(50, 50, math.inf))
     assert (loads_kw + powers_kw)[:280].mean() <= 50 and powers_kw[281:].max() <= 0
     assert powers_kw[286:] == approx(-BATTERY.kw), "once the load has lasted"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_restart_under_a_running_battery_never_discharges_more_than_the_load_just_read(seed):
+    """It has yet to see its meter keep up, so it could put a fall in load down to the battery's last step."""
+    loads_kw = np.append([45.0, 30.0], 15 + np.random.default_rng(seed).uniform(-0.05, 0.05, 60))
+    state, power_kw = new_states(1)[0], -50.0
+    bounds, battery = Bounds(-math.inf, -math.inf, 0.0), BatteryParams(400.0, 50.0, BATTERY.efficiency, 0.0)
+    for step, load_kw in enumerate(loads_kw):
+        sample = ControlSample(*map(float, (START_S + 3 * step, load_kw, 0.0, power_kw, power_kw, 400.0)))
+        track(state, sample, 0.0)
+        power_kw = bounded_kw(state, sample, 0.0, bounds, battery)
+        assert -load_kw - 1e-9 <= power_kw < 0.1 - load_kw
