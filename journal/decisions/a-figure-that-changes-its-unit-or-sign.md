@@ -32,9 +32,17 @@ changes each figure (grid, solar, battery, charge) in each way, in five modes an
   three, and no step counts before that meter can show it.
 - Dropping every sample whose demand had been negative for 15 s. A late figure's errors cancel, so this moved filed means by up to 6 kW.
 
-**Sound farms.** The same rig, with instant clouds and a load that switches about every 90 s, accused 10 of 120 farms before. SOUND_AFTER
+**Sound farms.** The same rig, with instant clouds and a load that switches about every 90 s, accused 17 of 120 farms before, and 1 after.
 
-COST_TABLE
+| device, 30 runs of 45 minutes each | mean discharge, kW | mean charging, kW | time filed |
+|---|---|---|---|
+| prompt | 8.56 to 8.52 | 9.51 to 9.50 | 100% to 99.8% |
+| battery 30 s late | 8.94 to 8.45 | 8.61 to 8.40 | 100% to 98.3% |
+| meter 9 s late | 8.45 to 7.86 | 8.64 to 8.52 | 99.0% to 98.4% |
+| battery 8 s late, its figure 6 s, solar's 27 s | 8.92 to 8.68 | 9.78 to 9.66 | 100% to 98.6% |
+
+These include [discharge by the shown load](../fixes/farm/a-late-meter-excuses-no-export.md). On nine real farms with the MQTT driver, one with each change and one with none,
+no battery exported for over 1 s, and each changed farm showed its fault.
 
 **What is left.**
 

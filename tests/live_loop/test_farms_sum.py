@@ -153,6 +153,21 @@ def test_an_absent_farm_is_sent_no_signal_though_it_is_connected():
     assert feeder.power_kw[0] <= 1.01 * feeder.allowance_kw[0]
 
 
+@pytest.mark.parametrize("delay_s", [5, 30, 60])
+def test_a_missing_farms_grant_is_reserved_for_30_s_plus_its_own_delay_though_it_is_the_only_slow_one(
+    delay_s,
+):
+    feeder = unmetered()
+    feeder.live.responses.report(feeder.feeder.sites[0].site_id, delay_s)
+    feeder.run(20)
+    feeder.is_cut_off[0], reserved = True, []
+    for _ in range(130):
+        feeder.run(1)
+        reserved.append(feeder.status.reserves_kw["live_grants_kw"] > 0)
+    ends_s = np.flatnonzero(reserved)[-1] + 1  # from the cut, which is up to a tick after its last signal
+    assert 20 + delay_s <= ends_s <= 60 + delay_s
+
+
 def test_a_new_owner_reserves_for_farms_whose_grants_may_be_live_until_they_have_lapsed():
     feeder = unmetered()
     feeder.is_cut_off[:9] = True

@@ -262,7 +262,7 @@ class FeederController:
             decision = Decision(*parts, age_s, response_s, pause_s, True)
         else:
             return None
-        ledger.note(now_s, decision.increment, self.recipients)
+        ledger.note(now_s, decision.increment, self.recipients, self.responses.beyond_allowed_s)
         self._sent = Sent(now_s, decision, seen, reserves_kw, freed_kw)
         return decision
 

@@ -7,7 +7,7 @@ from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import MAX_RESPONSE_S
 from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
 
-GRANT_LIFE_S = 30.0  # from a signal's issue, until no command rests on it (P8)
+GRANT_LIFE_S = 30.0  # from a signal's issue, until no command that is sent rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
 SAMPLE_AGE_S = 3.0  # of the sample with which a farm answers a poll
 MOST_RISE = 2.0  # times its kW: a battery can go from full discharge to full charge
@@ -28,9 +28,11 @@ class Ledger:
         self._increments = np.full((_KEPT, 2), -np.inf)  # a ring: when each was issued, and its size
         self._increments[0], self._count = (now_s + OVERLAP_S, MOST_RISE), 1
         self._signalled_s = np.full(len(battery_kw), now_s + OVERLAP_S)
+        self._late_s = 0.0
 
-    def note(self, now_s: float, increment: float, recipients: Bools) -> None:
-        """Record a signal."""
+    def note(self, now_s: float, increment: float, recipients: Bools, late_s: float = 0.0) -> None:
+        """Record a signal. The slowest battery may act on a grant `late_s` beyond the response time."""
+        self._late_s = late_s
         np.maximum(self._signalled_s, now_s, out=self._signalled_s, where=recipients)
         if increment:
             self._increments[self._count % _KEPT] = now_s, increment
@@ -48,7 +50,8 @@ class Ledger:
         In kW: the increments that it can't show; the batteries of the farms that are present; what absent
         farms' grants may add to their bounds; and the least that those add to the total.
         """
-        arrays = reading.age, reading.least_kw, self._battery_kw, room_kw, self._signalled_s, self._increments
+        signalled_s = self._signalled_s + self._late_s
+        arrays = reading.age, reading.least_kw, self._battery_kw, room_kw, signalled_s, self._increments
         return _account(reading.taken_s - response_s, *arrays)  # type: ignore[no-any-return]
 
 

@@ -22,6 +22,7 @@ class ResponseTimes:
         self._battery_kw: dict[str, float] = {}
         self._reports: dict[str, int | None] = {}
         self._measured_s: float | None = None
+        self._slowest_s = 0.0  # worked out with it
 
     def begin(self, feeder: Feeder) -> None:
         """Take up a round's roster, and the operator's `response_s`."""
@@ -42,6 +43,12 @@ class ResponseTimes:
         """What the regulator goes by: at least the operator's setting."""
         return max(self._set_s, self._worked_out())
 
+    @property
+    def beyond_allowed_s(self) -> float:
+        """By how much the slowest battery is slower than that. It only prolongs missing farms' reserve."""
+        allowed_s = self.allowed_s
+        return max(self._slowest_s - allowed_s, 0.0)
+
     def notices(self) -> tuple[Alarm, ...]:
         """A notice, if the batteries that have answered are much slower than the operator has set."""
         if (measured_s := self._worked_out()) < self._set_s + SLOW_BY_S:
@@ -56,7 +63,8 @@ class ResponseTimes:
     def _worked_out(self) -> float:
         if self._measured_s is None:
             reports = ((self._reports.get(site_id), kw) for site_id, kw in self._battery_kw.items())
-            self._measured_s = _all_but_the_slowest([(each, kw) for each, kw in reports if each])
+            answered = [(float(each), kw) for each, kw in reports if each]
+            self._measured_s, self._slowest_s = _all_but_the_slowest(answered), max(answered, default=(0,))[0]
         return self._measured_s
 
 

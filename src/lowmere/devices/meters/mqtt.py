@@ -5,9 +5,7 @@ whatever arrives after one of its answers, it sent after we asked, and is dated 
 """
 
 import asyncio
-import contextlib
 import math
-from datetime import datetime
 from pathlib import Path
 from typing import Literal, NoReturn
 
@@ -17,13 +15,12 @@ from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.meter_messages import PostedAges
 from lowmere.devices.config import DriverFactory, Sign, check_scale
-from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, lacks_key, value_at
+from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, lacks_key, unix_s, value_at
 from lowmere.runtime.clock import Clock
 
 ROUND_TRIP_GAP_S = 0.25
 SILENT_S = 5.0
 _NO_TOPIC = "lowmere/round-trip"  # Unsubscribing from it does nothing, and needs no permission.
-_MILLISECONDS_FROM = 1e11  # As Unix seconds, that is thousands of years away.
 
 
 class MqttMeterConfig(Broker, frozen=True, kw_only=True):
@@ -103,7 +100,7 @@ class MqttSource:
             return  # another kind of message on the same topic
         config, payload, self._heard_s = self._config, message.payload, self._clock.uptime_s()
         kw, taken_s = config.scale * self._power.kw(payload), not_before_s
-        stamp_s = _unix_s(value_at(payload, config.time_path)) if config.time_path else 0.0
+        stamp_s = unix_s(value_at(payload, config.time_path)) if config.time_path else 0.0
         if not (math.isfinite(kw) and math.isfinite(stamp_s)):
             self._trouble = f"no usable {'time' if math.isfinite(kw) else 'power'} in {payload[:100]!r}"
             return
@@ -117,16 +114,6 @@ class MqttSource:
                 return
             taken_s = min(taken_s, self._heard_s - age_s)
         self._unread, self._trouble, self._has_had_power = FeederSample(taken_s, kw), "", True
-
-
-def _unix_s(value: object) -> float:
-    """A payload's time, or NaN. One with no offset could be of any zone."""
-    with contextlib.suppress(ValueError, OverflowError):
-        if isinstance(value, str) and (time := datetime.fromisoformat(value)).tzinfo:
-            return time.timestamp()
-        if isinstance(value, int | float) and not isinstance(value, bool):
-            return value / 1e3 if value > _MILLISECONDS_FROM else float(value)
-    return math.nan
 
 
 KIND = DriverFactory(MqttMeterConfig, MqttSource)
