@@ -36,3 +36,7 @@ So the probes' error must favour either the cap or the liar's neighbours. It fav
 ## Not built
 
 Cutting a secret half of the farms would tell a liar from low meters, but needs four times the probes and a signal for each half. Bounding the sum by the increments granted would expose a liar only where every farm uses all of its grant, as in the model and in no real fleet.
+
+## Found on the way
+
+A test takes the meters at their word, since it needs charging to cut. Between probes it had no time limit, so if the live sum stopped just then, meters that were known to be 25% low held the feeder at 115% for good. Every step of a test now has one.

@@ -233,3 +233,19 @@ def test_one_faulty_meter_on_a_feeder_that_exports_does_not_convict_both(spoil):
     feeder.other_kw, feeder.meters["main"] = -1900.0, spoil
     feeder.run(2700)
     assert feeder.told == {AlarmKind.METERS_DIFFER}
+
+
+@pytest.mark.parametrize("gain", [0.75, 0.85])
+@pytest.mark.parametrize("after_s", range(0, 50, 10))
+def test_a_test_whose_sums_stop_does_not_go_on_taking_low_meters_at_their_word(after_s, gain):
+    feeder = reading_low(FeederModel(), gain)
+    feeder.want[:] = 0
+    feeder.run(300)
+    feeder.want[:] = 1
+    while not feeder.status.is_doubted:
+        feeder.run(1)
+    while not feeder.live._meters.gain_check._test:  # Gross meters are taken at their word each hour.
+        feeder.run(1)
+    feeder.run(after_s + 1)
+    feeder.is_mute[:] = True
+    assert feeder.run(400)[-200:].mean() < 1

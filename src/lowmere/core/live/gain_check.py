@@ -65,7 +65,7 @@ class GainFinding(NamedTuple):
     sure_gain: float  # the most that they show, even if one farm has lied all that it can
     tested_s: float
     unexcused_gain: float = 1.0  # the least that they show, if one farm has lied all that it can
-    is_confirmed: bool = True  # Nothing but one routine test speaks for a small error otherwise.
+    is_confirmed: bool = True  # False while only one routine test has shown a small error
 
 
 class _Test:
@@ -78,7 +78,7 @@ class _Test:
         self.cuts, self.cut = 0, 0.0  # how many have ended; and the part of charging that is being cut
         self.expected_kw = 0.0  # the charging that the next cut should stop; 0 until there is enough
         self.pairs: list[Pair] = []  # from before the cut, and then from during it
-        self.shown_s = math.inf  # from when readings show the cut, or its end
+        self.shown_s = math.inf  # from when readings show its latest step; inf before the first cut
 
     def sigmas_under(self, gain: float) -> float:
         return Estimate.of(self.probes).sigmas_under(gain) if self.probes else 0.0
@@ -149,7 +149,8 @@ class GainCheck:
         """The part of all charging that this signal must cut, for a probe."""
         if not (test := self._test):
             return 0.0
-        if test.shown_s < math.inf and abs(now_s - test.shown_s) > LONGEST_JUMP_S + response_s:
+        since_s = test.shown_s if test.shown_s < math.inf or not self._last else self._last.oldest_s
+        if abs(now_s - since_s) > LONGEST_JUMP_S + response_s:
             self._end_test(now_s)  # The sums have stopped, or charging never settled.
             return 0.0
         if bool(test.cut) == (len(test.pairs) == 1):
@@ -202,9 +203,8 @@ class GainCheck:
             return
         if not (self._test and self._test.shown_s < math.inf):  # A probe's edges are no movement of load.
             # One step must not hide the jump that it starts.
-            self._learn_drift(
-                min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw), reading, cap_kw
-            )
+            moved_kw = min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw)
+            self._learn_drift(moved_kw, reading, cap_kw)
         # From a tick before the jump to a tick after it, since meters and farms are not read at one instant.
         level, self._level = self._level, last
         if level and not (self._test or self.is_gross):
@@ -270,7 +270,7 @@ class GainCheck:
                 self._probes.append(probe)
                 if pair.is_matched:
                     self._judge(now_s, test)
-            test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, math.inf
+            test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, now_s
             test.expected_kw = can_probe * pair.batteries.total_kw
             is_spent = test.cuts == MOST_PROBES or not can_probe
             if self._is_settled(test) or was_gross < self.is_gross or is_spent:
