@@ -15,3 +15,5 @@ A guess may stop charging, and do nothing else. Batteries then add nothing to an
 **What it deletes.** `_lowered`, `_disputable_kw`, `is_denied` and the regulator's memory of its last discharge. A quarter-hour's record gains the mean of the floors, so that no breach is announced for them, and a new owner asks no discharge for them.
 
 **Cost.** With no meter, an overload that fits within the floors gets neither discharge nor a page: up to 25% of the cap in the test, whose large farm has 400 kW on a feeder of 1,000. One checking meter brings back the page, and two the discharge, by the rule for load in the reserves. That rule tests again every 15 minutes, so the draw is then over the cap for up to 60 s, or 120 s with batteries that take 30 s. Every quarter-hour's mean stayed under it.
+
+On a measured fleet of 269 sites, whose floors come to 2.3% of the cap, the highest mean after a jump in load rose from 98.6% of the cap to 103.4%, and after a shock from 99.9% to 102.3%. That is load alone, which batteries used to discharge away. Those runs had other changes too, so this is the likely cause and not a proved one. Three fleets with no fault saved the same as before, to three places, with no alarm.

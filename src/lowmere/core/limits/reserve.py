@@ -26,8 +26,8 @@ from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.secagg.ranges import GridConnection
 
-# In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can lift the sum over the
-# cap, which asks for discharge and raises an alarm.
+# In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can raise the sum, which
+# stops charging. An overload within it gets no discharge or alarm.
 # Chosen: see journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md.
 FLOOR_COST = 0.2
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/decisions/the-guard.md.
