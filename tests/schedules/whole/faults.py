@@ -7,8 +7,10 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from typing import TYPE_CHECKING
 
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import time_at
 from tests.schedules import workload
-from tests.schedules.whole import store
+from tests.schedules.whole import plant, store
 from tests.schedules.whole.events import Mended, Struck
 from tests.schedules.whole.machines import Machine
 from tests.schedules.whole.scenario import REPLICAS, Fault
@@ -183,6 +185,12 @@ class Faults:
 
     async def cap(self, part: float) -> Spell:
         await self._world.operator.add_cap(part * self._world.feeder.cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
+
+    async def cap_for_a_day(self, part: float) -> Spell:
+        end = time_at(plant.FIRST + DAY).isoformat()
+        await self._world.operator.add_cap(part * self._world.feeder.cap_kw, end)
         yield
         await self._world.operator.cancel_caps()
 

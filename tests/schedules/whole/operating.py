@@ -52,8 +52,8 @@ class Operator:
         ]
         await self.change("tariff", "", f"{API}/tariff", prices)
 
-    async def add_cap(self, cap_kw: float) -> None:
-        await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw})
+    async def add_cap(self, cap_kw: float, end: str | None = None) -> None:
+        await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw} | ({"end": end} if end else {}))
 
     async def add_branch_cap(self, branch_id: str, cap_kw: float) -> None:
         await self.change("branch cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw, "branch_id": branch_id})

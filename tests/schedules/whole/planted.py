@@ -138,7 +138,7 @@ PLANTED = {
         "a_farm_is_paused_across_an_opening", "RECOVERY", (round_client, "FRESH_S", math.inf)
     ),
     "a_replica_with_a_wrong_clock_lists_no_cap": Bug(
-        "a_replicas_clock_is_slow_under_a_cap", "CURRENT_READS", (caps, "refuse_if_outvoted", _nothing)
+        "a_replicas_clock_is_past_the_end_of_a_cap", "CURRENT_READS", (caps, "refuse_if_outvoted", _nothing)
     ),
     "two_survivors_whose_clocks_differ_leave_no_owner": Bug(
         "one_of_two_survivors_has_its_clock_ahead", "RECOVERY", (heartbeat, "_are_split", lambda alive: False)

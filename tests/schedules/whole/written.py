@@ -52,6 +52,9 @@ SCENARIOS = {
     "a_replicas_clock_is_slow_under_a_cap": _of(
         Fault(10, "cap", "", 0.9, 100), Fault(25, "wrong_clock", "bystander", -MONTH_S, 80)
     ),
+    "a_replicas_clock_is_past_the_end_of_a_cap": _of(
+        Fault(10, "cap_for_a_day", "", 0.9, 100), Fault(25, "wrong_clock", "bystander", MONTH_S, 80)
+    ),
     "one_of_two_survivors_has_its_clock_ahead": _of(
         Fault(20, "power_cut", "c", "same", inf), Fault(40, "wrong_clock", "a", MONTH_S, inf)
     ),
