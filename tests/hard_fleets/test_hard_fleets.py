@@ -118,7 +118,9 @@ def test_batteries_help_and_the_operator_is_told_when_load_alone_is_over_the_cap
     idle_kw, cap_kw = result.ledger.idle_kw, result.ledger.cap_kw
     excess_kw, left_kw = (np.maximum(kw - cap_kw, 0).sum() for kw in (idle_kw, result.draw_kw))
     assert left_kw < 0.25 * excess_kw
-    assert any("over the cap, by" in alarm for alarm in result.rounds[2 * 24 + 2]["alarms"])
+    # A sum's forecast is a notice. A cap that no sum could check is an alarm.
+    told = result.rounds[2 * 24 + 2]["notices" if farms == FARMS else "alarms"]
+    assert any("over the cap, by" in text for text in told)
 
 
 def test_loads_that_the_week_before_never_showed_on_a_small_feeder(tmp_path):
