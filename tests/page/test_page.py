@@ -1,10 +1,11 @@
 """The page of real replicas on the wall clock, over TLS."""
 
 import contextlib
+import json
 import re
 import time
-from collections import defaultdict
 from datetime import datetime
+from urllib.parse import quote
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -81,25 +82,26 @@ def many_feeders() -> list[Feeder]:
 
 def test_110_feeders_with_short_rounds_all_get_signed_outcomes_and_are_listed_worst_first(page, tmp_path):
     """A busy machine may leave any overdue, so the order is held against the states that are shown."""
-    signed = defaultdict(set)
+    feeders = many_feeders()
 
-    def has_three_signed_rounds_each() -> bool:
-        for each in coop.status()[1].get("feeders", ()):
-            if (last := each["last"]) and last["is_signed"]:
-                assert (last["published"], last["checked"], each["version"]) == (False, 0, 0)
-                signed[each["feeder_id"]].add(last["round"])
-        return len(signed) == 110 and min(map(len, signed.values())) >= 3
+    def signed_rounds(feeder: Feeder) -> list[dict]:
+        path = f"/api/v1/feeders/{quote(feeder.feeder_id, safe='')}/rounds"
+        status, body = coop.request("GET", path, coop.token)
+        rounds = json.loads(body) if status == 200 else []
+        assert all(each["outcome"] != "published" and not each["sites_checked"] for each in rounds)
+        return [each for each in rounds if each["outcome"] == "refused"]
 
-    with running_coop(tmp_path, feeders=many_feeders(), round_s=10) as coop:
+    with running_coop(tmp_path, feeders=feeders, round_s=10) as coop:
         coop.ask("to-share", "feeder-77")
+        for feeder in feeders:
+            eventually(lambda feeder=feeder: len(signed_rounds(feeder)) >= 3, 480)
         log_in(page, coop, coop.token)
         entries = page.locator("#feeders a")
         expect(entries).to_have_count(110)
-        eventually(has_three_signed_rounds_each, 480)
 
         read = "all => all.map(a => [a.querySelector('b').innerText, a.querySelector('.state').classList[1]])"
         shown = dict(entries.evaluate_all(read))
-        assert shown.keys() == signed.keys()
+        assert shown.keys() == {feeder.feeder_id for feeder in feeders}
         assert [*shown.values()] == sorted(shown.values(), key=["bad", "warn", "unknown"].index)
         assert shown["feeder-77"] != "unknown"
         assert {name for name, level in shown.items() if level == "warn"} <= {"feeder-77"}
