@@ -251,3 +251,15 @@ def test_a_restart_under_a_running_battery_never_discharges_more_than_the_load_j
         track(state, sample, 0.0)
         power_kw = bounded_kw(state, sample, 0.0, bounds, battery)
         assert -load_kw - 1e-9 <= power_kw < 0.1 - load_kw
+
+
+@pytest.mark.parametrize("rise_kw", [0.03, 5.0, 30.0])
+def test_load_that_rises_before_a_slow_batterys_first_move_comes_off_its_setpoint(rise_kw):
+    state, setpoint_kw = granted_all(), 0.0
+    bounds = Bounds(1000.0, 1000.0, math.inf, 60.0)
+    battery = BatteryParams(400.0, 50.0, BATTERY.efficiency, 0.0)
+    for step, load_kw in enumerate([20.0, 20.0, 20.0 + rise_kw]):
+        sample = ControlSample(START_S + 3.0 * step, load_kw, 0.0, 0.0, setpoint_kw, 100.0)
+        track(state, sample, 0.0)
+        setpoint_kw = bounded_kw(state, sample, 50.0, bounds, battery)
+        assert load_kw + setpoint_kw == approx(60)

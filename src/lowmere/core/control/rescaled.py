@@ -37,7 +37,7 @@ class RescaleWatch:
     def __init__(self) -> None:
         self.troubles: dict[str, str] = {}  # a sentence for "meter" or "solar", of the last sample
         self.is_in_doubt = False  # whether the last sample may be false, though no fault is proved yet
-        self.is_out_of_step = False  # whether its demand is below zero, but a late figure could explain that
+        self.is_out_of_step = False  # whether demand was lately below zero, as a late figure can make it
         self._recent: deque[tuple[float, DeviceSample]] = deque()
         self._grid_kw: deque[float] = deque(maxlen=3)  # the meter's last figures, without repeats
         self._faint_meter: _Onset | None = None
@@ -128,7 +128,8 @@ class RescaleWatch:
         is_lasting = self._recent[0][0] <= now_s - SOLAR_LATE_S
         solar_kw = max(each.solar_kw for each in lately)
         is_lasting &= (most_demand_kw := max(map(_load_kw, lately)) + solar_kw) < 0
-        self.is_out_of_step = sample.demand_kw < 0 and not (is_lasting or sample.trouble)
+        is_negative = min(each.demand_kw for each in lately) < -step_kw
+        self.is_out_of_step = is_negative and not (is_lasting or sample.trouble)
         error_kw = step_kw + ERROR * (abs(solar_kw) + abs(sample.battery_kw))
         return explain(NEGATIVE, sample, site) if is_lasting and most_demand_kw < -error_kw else ""
 

@@ -31,7 +31,7 @@ import numpy as np
 
 from lowmere.core.control.export import excess_kw, leave_kw, shown_charging_kw, solar_limit_kw
 from lowmere.core.control.grant import LIFE_S, renew_grant
-from lowmere.core.control.meter_validator import HUGE_IMPORT, validate
+from lowmere.core.control.meter_validator import HUGE_IMPORT, LEAST_MOVE_KW, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
 from lowmere.core.control.tracking import (
     BATTERY,
@@ -172,13 +172,15 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         pace = past_to_left = 0.0  # Its load keeps to the share, so any excess was charged before fallback.
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
     shown_load_kw = sample.demand_kw - sample.solar_kw
+    # Until a figure has been seen to be late, a rise at the meter is load, as far as the connection goes.
+    fuse_load_kw = load_kw if state.meter_sync_score < -LEAST_MOVE_KW else max(load_kw, shown_load_kw)
     power_kw = min(
         wanted_kw,
         battery.kw,
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
         # Load that may be only a late figure's doing cuts nothing, but it allows no rise either.
         max(min(limit_kw, bounds.share_kw, bounds.import_kw) - shown_load_kw, sample.setpoint_kw, 0.0),
-        _connection_room_kw(state, load_kw, bounds.import_kw),
+        _connection_room_kw(state, fuse_load_kw, bounds.import_kw),
         max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
     )
