@@ -8,16 +8,14 @@ One sign of a reversed meter starts that probation too, though a load could expl
 
 import math
 from collections import deque
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
+from lowmere.core.control.setpoint_step import MATCH, STILL, TRAILS_S, Moment, Step
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S
 
-TRAILS_S = 11.0  # by which one sound figure may trail the other
 LATE_S = 30.0  # that any battery may take to answer, however prompt it has been
-MATCH, STILL = 0.25, 0.1  # parts of a step: the error of a figure that follows it, and of one that stays put
 STRIKES = 3  # steps in a row that only one figure follows, where a change of load could explain one
 PROBATION, LARGE = 2.0, 10.0  # times the least step that can be judged
 PAUSE_S, LONGEST_PAUSE_S = 18.0, 300.0  # The first outlasts a command, so the device's own timer ends that.
@@ -34,86 +32,15 @@ class Fault(NamedTuple):
     false_kw: float | None = None  # the battery's figure, if the meter has shown that to be false
 
 
-class _Moment(NamedTuple):
-    """One sample, and the setpoint that was in force."""
-
-    time_s: float
-    told_kw: float
-    battery_kw: float
-    draw_kw: float  # the meter's figure and the solar's, so that curtailment hides no step
-    grid_kw: float
-
-
-@dataclass
-class _Step:
-    """A change of setpoint, and which figures have followed it."""
-
-    before: _Moment
-    kw: float
-    seen_s: float  # at the first sample after it
-    is_clean: bool  # It is large beside the load's swing, and no step the other way may still be showing.
-    is_test: bool  # It was made only to test the meter.
-    is_trial: bool  # The meter was in doubt before it.
-    battery_followed: bool = False
-    battery_moved_s: float = math.inf
-    meter_followed_s: float = math.inf
-    meter_moved_kw: float = 0.0
-
-    def note(self, now: _Moment) -> None:
-        """Take a later sample. A battery may give only a part of what it is told."""
-        battery_kw, draw_kw = self._moves_kw(now)
-        self.is_clean &= (now.told_kw - self.before.told_kw) / self.kw > 1 - MATCH
-        self.battery_followed |= battery_kw / self.kw > MATCH
-        if abs(battery_kw / self.kw) > STILL:
-            self.battery_moved_s = min(self.battery_moved_s, now.time_s)
-        self.meter_moved_kw = max(self.meter_moved_kw, abs(draw_kw))
-        if matches(draw_kw, self.kw) or (battery_kw / self.kw > MATCH and matches(draw_kw, battery_kw)):
-            self.meter_followed_s = min(self.meter_followed_s, now.time_s)
-
-    @property
-    def is_followed(self) -> bool:
-        """Whether both figures have followed it."""
-        return self.battery_followed and self.meter_followed_s < math.inf
-
-    def is_mirrored(self, now: _Moment, is_suspected: bool) -> bool:
-        """Whether the figures have moved opposite ways: by the same amount, unless that is suspected."""
-        battery_kw, draw_kw = self._moves_kw(now)
-        if now.time_s > self.battery_moved_s + TRAILS_S or not matches(abs(battery_kw), abs(self.kw)):
-            return False
-        if is_suspected:
-            return draw_kw / battery_kw < -MATCH
-        return self.is_clean and (self.is_opposed(now) if self.is_test else matches(-draw_kw, battery_kw))
-
-    def is_opposed(self, now: _Moment) -> bool:
-        """Whether the battery has followed it, and the meter has moved the other way."""
-        battery_kw, draw_kw = self._moves_kw(now)
-        return battery_kw / self.kw > 1 - MATCH and -2 < draw_kw / battery_kw < -0.5
-
-    def shows_frozen(self, now: _Moment) -> bool:
-        """Whether a running battery's figure is the same to the last digit, though it was told to slow."""
-        return now.battery_kw == self.before.battery_kw and -now.battery_kw / self.kw > 1 - MATCH
-
-    def is_beyond_battery(self, least_kw: float) -> bool:
-        """Whether it runs, and both setpoints ask for all of that: a derated battery would not move."""
-        told_kw, battery_kw = self.before.told_kw, self.before.battery_kw
-        return (
-            abs(battery_kw) > least_kw
-            and min(told_kw / battery_kw, (told_kw + self.kw) / battery_kw) > 1 - STILL
-        )
-
-    def _moves_kw(self, now: _Moment) -> tuple[float, float]:
-        return now.battery_kw - self.before.battery_kw, now.draw_kw - self.before.draw_kw
-
-
 class CrossCheck:
     """Give it each sample and each command. It says how much power the battery may be given."""
 
     def __init__(self) -> None:
         self.fault: Fault | None = None  # until both figures have followed a step
         self._last_fault: Fault | None = None
-        self._moments: deque[_Moment] = deque()
+        self._moments: deque[Moment] = deque()
         self._commands: deque[tuple[float, float]] = deque()  # when each was sent, and its kW
-        self._steps: list[_Step] = []
+        self._steps: list[Step] = []
         self._told_kw, self._told_until_s = 0.0, -math.inf
         self._least_step_kw = LEAST_MOVE_KW
         self._strikes = self._mirrored = 0  # steps in a row
@@ -189,7 +116,7 @@ class CrossCheck:
     def _judge(self, now_s: float, sample: DeviceSample, response_s: float) -> None:
         is_told = now_s <= self._told_until_s  # If not, it may run by its own programme.
         told_kw = self._told_kw if is_told or self.fault else sample.battery_kw
-        now = _Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw, sample.grid_kw)
+        now = Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw, sample.grid_kw)
         self._is_doubted |= self._has_flipped(now)
         self._least_draw_kw = min(self._least_draw_kw, now.draw_kw) if told_kw < 0 else now.draw_kw
         if now_s < self._paused_until_s:
@@ -210,7 +137,7 @@ class CrossCheck:
         while self._moments[0].time_s < now_s - 2 * MAX_RESPONSE_S:
             self._moments.popleft()
 
-    def _has_flipped(self, now: _Moment) -> bool:
+    def _has_flipped(self, now: Moment) -> bool:
         """Whether the meter has jumped to the opposite of its last figure, with the battery steady."""
         if not (recent := self._since(now.time_s - LAG_S)) or abs(now.grid_kw) < self._least_step_kw:
             return False
@@ -218,7 +145,7 @@ class CrossCheck:
         is_opposite = abs(now.grid_kw + recent[-1].grid_kw) < MATCH * abs(now.grid_kw)
         return is_opposite and max(powers_kw) - min(powers_kw) < abs(now.grid_kw)
 
-    def _may_have_begun_to_export(self, now: _Moment) -> bool:
+    def _may_have_begun_to_export(self, now: Moment) -> bool:
         """Whether the meter has jumped to import under a discharge. A reversed one shows export so."""
         last, step_kw = self._moments[-1], self._least_step_kw
         most_export_kw = now.draw_kw - now.grid_kw - now.battery_kw  # with no demand at all
@@ -230,10 +157,10 @@ class CrossCheck:
         may_relapse = self._is_recent(now_s) and not self.fault
         return any(step.kw > 0 or not may_relapse for step in self._steps)
 
-    def _since(self, start_s: float) -> list[_Moment]:
+    def _since(self, start_s: float) -> list[Moment]:
         return [each for each in self._moments if each.time_s >= start_s]
 
-    def _begin_step(self, now: _Moment, response_s: float) -> None:
+    def _begin_step(self, now: Moment, response_s: float) -> None:
         """Watch a change of setpoint that is large enough. On probation, a slow ramp counts as one."""
         before = self._moments[-1]
         is_ramp = self.fault or (self._is_doubted and abs(now.told_kw - before.told_kw) < self._least_step_kw)
@@ -249,9 +176,9 @@ class CrossCheck:
         is_clean = is_test or self._load_swing_kw(before.time_s - TRAILS_S) < MATCH * abs(kw)
         is_clean &= all((each.told_kw - before.told_kw) / kw < MATCH for each in earlier)
         is_clean |= is_test and self._is_recent(now.time_s)
-        self._steps.append(_Step(before, kw, now.time_s, is_clean, is_test, self._is_doubted))
+        self._steps.append(Step(before, kw, now.time_s, is_clean, is_test, self._is_doubted))
 
-    def _ease_if_untested(self, now: _Moment, response_s: float) -> None:
+    def _ease_if_untested(self, now: Moment, response_s: float) -> None:
         """Make a step if none will come: on probation, or when a rise in the draw may really be export."""
         step_kw, recent = (1 + MATCH) * self._least_step_kw, self._since(now.time_s - 2 * TRAILS_S)
         has_risen = all(each.draw_kw > self._least_draw_kw + step_kw and each.told_kw < 0 for each in recent)
@@ -268,7 +195,7 @@ class CrossCheck:
         loads_kw = [each.draw_kw - each.battery_kw for each in self._since(start_s)]
         return max(loads_kw) - min(loads_kw) if len(loads_kw) > 1 else math.inf
 
-    def _judge_steps(self, now: _Moment, response_s: float) -> Fault | None:
+    def _judge_steps(self, now: Moment, response_s: float) -> Fault | None:
         for step in self._steps[:]:
             step.note(now)
             is_evidence = not self._may_trail(step, now)
@@ -319,19 +246,21 @@ class CrossCheck:
                 self._eased_kw = min(self._eased_kw, abs(now.told_kw))  # The load would seem to be back.
         return None
 
-    def _is_suspected(self, step: _Step, now: _Moment) -> bool:
+    def _is_suspected(self, step: Step, now: Moment) -> bool:
         """Whether any opposite move of the meter counts against it, and not only one of the step's size."""
         return (self._mirrored > 0 and not self._meter_lag_s) or (
             step.is_clean and self._is_recent(now.time_s)
         )
 
-    def _expire(self, step: _Step, now: _Moment, change: str) -> Fault | None:
+    def _expire(self, step: Step, now: Moment, change: str) -> Fault | None:
         """End a step that the meter has not followed, though even a late one has settled by now."""
         self._steps.remove(step)
         # A meter that does not move at all is left to the validator.
         is_blind = step.battery_followed and 0 < step.meter_moved_kw < STILL * abs(step.kw)
         self._strikes = self._strikes + 1 if is_blind else 0
-        self._mirrored = self._mirrored + 1 if step.is_trial and step.is_opposed(now) else 0
+        self._mirrored = (
+            self._mirrored + 1 if step.is_trial and step.is_timely and step.is_opposed(now) else 0
+        )
         if self._mirrored:
             self._steps.clear()  # One change of load must not count twice.
         if self._mirrored >= STRIKES:
@@ -340,7 +269,7 @@ class CrossCheck:
             return Fault("meter", f"it did not show the battery, {change}: check the grid's unit")
         return None
 
-    def _pass(self, step: _Step, now: _Moment) -> None:
+    def _pass(self, step: Step, now: Moment) -> None:
         """Both figures have followed a step. A load may have faked that, if the demand is left below 0."""
         self._steps.remove(step)
         self.fault, self._strikes, self._mirrored = None, 0, 0
@@ -349,7 +278,7 @@ class CrossCheck:
         self._meter_lag_s = lag_s if step.is_clean else max(lag_s, self._meter_lag_s)
         self._least_draw_kw = now.draw_kw if step.is_clean else self._least_draw_kw
 
-    def _may_trail(self, step: _Step, now: _Moment) -> bool:
+    def _may_trail(self, step: Step, now: Moment) -> bool:
         """Whether a late meter can't be showing the step yet, or may be showing an earlier opposite move."""
         if now.time_s < step.battery_moved_s + self._meter_lag_s - RESPONSE_STEP_S:
             return True
@@ -359,7 +288,7 @@ class CrossCheck:
             (each.battery_kw - step.before.battery_kw) / step.kw > MATCH for each in earlier
         )
 
-    def _overrun(self, now: _Moment, response_s: float) -> Fault | None:
+    def _overrun(self, now: Moment, response_s: float) -> Fault | None:
         """The fault of a battery that runs harder than any recent setpoint asks, or the other way."""
         is_known = self._moments[0].time_s <= (start_s := now.time_s - response_s - TRAILS_S)
         recent = [*self._since(start_s), now]
@@ -389,8 +318,3 @@ class CrossCheck:
 def least_step_kw(rated_kw: float) -> float:
     """The least move of a battery that even a coarse meter must show."""
     return max(PLAIN_MOVE * rated_kw, LEAST_MOVE_KW)
-
-
-def matches(found_kw: float, expected_kw: float) -> bool:
-    """Whether a power is the expected one, within MATCH of it."""
-    return abs(found_kw - expected_kw) <= MATCH * abs(expected_kw)

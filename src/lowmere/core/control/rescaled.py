@@ -11,9 +11,10 @@ from itertools import islice
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import LEAST_KW
-from lowmere.core.control.cross_check import PROBATION, TRAILS_S, least_step_kw, matches
+from lowmere.core.control.cross_check import PROBATION, least_step_kw
 from lowmere.core.control.export import SOLAR_LATE_S
 from lowmere.core.control.meter_validator import LAG_S, NEGATIVE, explain
+from lowmere.core.control.setpoint_step import TRAILS_S, matches
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, DeviceSample, SampleWithoutSolar
 from lowmere.core.grid.site import MOST_CONNECTIONS, Site
 
@@ -79,14 +80,16 @@ class RescaleWatch:
             self._faint_meter = None
             return
         is_quiet = len(self._grid_kw) == 3 and max(self._grid_kw) - min(self._grid_kw) < step_kw / KILO
-        if not self._faint_meter and (is_quiet or _has_shrunk(last.grid_kw, grid_kw, step_kw)):
+        is_batterys = abs(sample.battery_kw - last.battery_kw) > abs(last.grid_kw) / 2
+        has_shrunk = _has_shrunk(last.grid_kw, grid_kw, step_kw) and not is_batterys
+        if not self._faint_meter and (is_quiet or has_shrunk):
             self._faint_meter = _Onset(last)
         if onset := self._faint_meter:
             was = onset.sample
             moved_kw = abs(sample.battery_kw - sample.solar_kw - was.battery_kw + was.solar_kw)
             if is_quiet and abs(was.grid_kw) > step_kw:
                 onset = onset._replace(proved_s=min(onset.proved_s, now_s))
-            elif min(moved_kw, abs(sample.battery_kw - was.battery_kw)) > max(3 * faint_kw, LEAST_KW):
+            elif min(moved_kw, abs(was.battery_kw) - abs(sample.battery_kw)) > max(3 * faint_kw, LEAST_KW):
                 onset = onset._replace(proved_s=min(onset.proved_s, now_s + TRAILS_S))
             self._faint_meter = onset
             self.is_in_doubt = abs(was.grid_kw) > step_kw or abs(sample.battery_kw) > step_kw
