@@ -177,3 +177,34 @@ def test_the_rows_beside_a_gap_that_is_never_caught_up_are_read(tmp_path, mark, 
     )
     expected = {n: kw for n, kw in enumerate(farm.kw) if n not in gap}
     assert {n: kw for n, (kw, _) in found.items()} == approx(expected, abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("mark", [MISSING, "", 0])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_total_of_hours_that_are_idle_on_other_days_is_never_the_peak(tmp_path, layout, mark, seed):
+    farm = Farm(seed)
+    kw = [0 if 9 <= time.hour < 16 else kw for time, kw in zip(farm.times, farm.kw, strict=True)]
+    gap = range(start := farm.row_at(9), start + 6 * farm.per_hour)
+    kw[start : gap.stop + 1] = [farm.rng.uniform(15, 20) for _ in range(len(gap) + 1)]
+    found = farm.read(tmp_path, LAYOUTS[layout](farm, caught_up(kw, gap, mark)))
+    assert max(found.values())[0] <= 20.01 and f"{farm.times[gap.stop]:%F %R}" in farm.warning
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("mark", ["", 0])
+def test_totals_at_uneven_spaces_with_no_other_figures_are_refused(tmp_path, mark, seed):
+    farm = Farm(seed)
+    kw, start = list(farm.kw), 0
+    while start + (count := farm.rng.randrange(2, 10)) < len(kw):
+        kw, start = caught_up(kw, range(start, start + count), mark), start + count + 1
+    with pytest.raises(UserError, match="demand stands alone"):
+        farm.read(tmp_path, farm.columns(Usage=kw)[: start + 1])
+
+
+def test_a_load_that_switches_on_and_off_for_a_few_hours_of_each_day_is_read(tmp_path):
+    farm = Farm(1)
+    for noon in range(12 * farm.per_hour, len(farm.kw), 24 * farm.per_hour):
+        farm.kw[noon : noon + 11] = [0, 9] * 5 + [0]
+    found = farm.read(tmp_path, farm.columns(Usage=farm.kw))
+    assert [kw for kw, _ in found.values()] == approx(farm.kw, abs=0.01)

@@ -37,3 +37,35 @@ As built, for empty cells and zeros together. The rules were adjusted on these s
 So a figure that is missed is nearly always one that the farm could have drawn anyway. The worst are in an import with no export beside it, in hours that the sun usually covers: its zeros look true. No figure of a sound column was left out. One of 99 spiky imports and one of 65 exports had four lone figures at even spaces, which needs `--insist`.
 
 A year of minutes with a random 0 in every fourth row lost 203 of its 525,600 rows. It took 12.5 s of CPU, against 8.2 s before, in one run each.
+
+## A plainer rule, after an independent check on measured meters
+
+The rule above was tried on meters that it had not been adjusted on: 28 days of 269 Swiss homes, 29 German plants and two arrays,
+and the imports and exports that those give. Each column got the same six gaps, as empty cells and as zeros. It let through
+totals of up to 26 times the true peak. Its exceptions for zeros (too much energy for the gap, a gap that most days have) applied to records too.
+
+Four rules were compared on a first draw of 322 columns, with 3,153 planted totals.
+
+| a lone figure beside a gap is left out if it is | missed | of those, over 1.3 times the true peak | true figures lost from sound columns |
+|---|---|---|---|
+| as above | 1,017 | 16 | 34 |
+| too high for its time of day | 726 | 0 | 2,805 |
+| a record: over 1.3 times every figure that has no gap beside it | 1,376 | 0 | 0 |
+| a record; or too high for its time of day, by a quarter of what the gap usually holds, unless those hours are often 0 | 989 | 0 | 34 |
+
+The last was chosen. A record needs no further test, which bounds the peak by construction, and five constants went.
+Dropping the opposite flow as well failed two tests of one-day files, where few figures have no gap beside them, so that stays.
+
+As built, on two further draws, which nothing was adjusted on:
+
+| | planted | missed | over 1.3 times the true peak | worst | true figures lost | the same, if 0 is written as an empty cell | sound columns refused, of 642 |
+|---|---|---|---|---|---|---|---|
+| before | 6,306 | 2,046 | 43 | 26 times | 50 | 1,101 | 14 |
+| after | 6,306 | 2,007 | 1 | 1.6 times | 50 | 2,058 | 0 |
+
+Both lost one column's true peak. A third of the totals are still kept, since they are no more than these spiky meters draw anyway.
+The price is in columns that write 0 as an empty cell: about three true figures in 2,688 rows, in place of two.
+
+The refusal of lone figures had two faults. Loads that switch on and off for an hour set it off, as did a year of minutes with random zeros.
+And totals at uneven spaces, with no other figures, were read as power. It now asks that most figures stand alone: on that day
+if they are evenly spaced, or else in the file. That year of minutes now takes 5.8 and 6.4 s of CPU, and loses 5 figures.
