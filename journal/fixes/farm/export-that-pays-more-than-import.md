@@ -22,5 +22,9 @@ Each kWh that it stores is worth more than the mix costs. Rounding gives up at m
 **Result.** The study no longer loses. On 60 seeded days with export from 0 to 0.5 and midday import from -0.1 to 0.15, none loses more than one cell of the
 battery is worth. Where export pays less than import costs, the arithmetic is as it was.
 
-**Left as it is.** The report's optimum may import while it exports at such prices. It is still an upper bound, but a loose one.
-A farm's bid goes by the import price alone, so it may win room at midday that it then leaves unused.
+**The report's yardsticks had the same fault**, which an independent check found. With export at 0.5 and import at 0.12 or 0.2, twelve farms saved 147,
+and the report said that safe fixed limits would save -565, and that 147 was 27% of the optimum. Their plan now prices a charge at the mix that full power
+would take, which keeps the optimum a bound, and they charge by the mix that they really get. The report now says 160, and 68%
+(`tests/report/test_export_pays_more.py`).
+
+**Left as it is.** A farm's bid goes by the import price alone, so it may win room at midday that it then leaves unused.

@@ -2,6 +2,9 @@
 
 The value of stored energy is concave and piecewise linear, so it is kept as falling slopes and their
 lengths. This is apart from the farms' own planner, so that a change to the product can't move its yardsticks.
+
+A farm can't import while it has a surplus. So where export pays more than import costs, a plan prices all
+charging at the mix of the two that full power would take. No charge costs less, so the saving is a bound.
 """
 
 import numba
@@ -11,6 +14,7 @@ from lowmere.core.grid.site import INTERVALS_PER_HOUR
 
 _OWED = 1e3  # per kWh short of the last charge: far above any price
 _TIE = 1e-9  # between equal prices act now: later is less certain
+_MIXES = 16  # steps in the grid's part of a charge
 
 
 @numba.njit(cache=True, nogil=True)
@@ -20,10 +24,12 @@ def plan(load_kw, import_price, export_price, ceiling_kw, import_kw, battery, fi
     Nor does it charge above `import_kw`. The battery and every kWh count from its backup upwards.
 
     Also, for each interval, the kWh to charge up to from surplus and from the grid, and to discharge down to.
+    Where export pays more, those are followed by the kWh to charge up to at each mix of surplus and grid.
     """
     kwh, kw, efficiency, wear = battery
     steps = len(load_kw)
-    slopes, lengths, targets_kwh = np.zeros(4 * steps + 2), np.zeros(4 * steps + 2), np.zeros((steps, 3))
+    slopes, lengths = np.zeros(4 * steps + 2), np.zeros(4 * steps + 2)
+    targets_kwh = np.zeros((steps, 3 + _MIXES))
     slopes[0], lengths[0], lengths[1] = _OWED, last_kwh, kwh - last_kwh
     count, when_empty = 2, -_OWED * last_kwh
     kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
@@ -41,6 +47,14 @@ def plan(load_kw, import_price, export_price, ceiling_kw, import_kw, battery, fi
             for offer in range(3):
                 if slopes[index] > offers[offer][0] + (-_TIE if offer < 2 else _TIE):
                     targets_kwh[step, offer] += lengths[index]
+        (surplus_price, surplus_kwh), (grid_price, grid_kwh), spending = offers
+        if surplus_price > grid_price:
+            for mix in range(_MIXES):
+                price = surplus_price + (grid_price - surplus_price) * mix / _MIXES
+                targets_kwh[step, 3 + mix] = lengths[:count][slopes[:count] > price - _TIE].sum()
+            if surplus_kwh > 0:
+                price = grid_price + (surplus_price - grid_price) * surplus_kw / room_kw
+                offers = (price, surplus_kwh), (price, grid_kwh), spending
         for price, length in offers:
             count = _insert(slopes, lengths, count, price, length)
         count = _spend_first(slopes, lengths, count, offers[2][0], forced_kw * kwh_out)
@@ -73,16 +87,30 @@ def follow(usual_kw, import_price, export_price, ceiling_kw, import_kw, readings
         for step, load_kw in enumerate(readings_kw[row]):
             if np.isnan(load_kw):
                 continue
-            from_surplus, from_grid, spare = targets_kwh[step] - stored_kwh[row]
+            from_surplus, from_grid, spare = targets_kwh[step, :3] - stored_kwh[row]
             room_kw = ceiling_kw[row, step] - load_kw
             charge_kw = max(min(from_surplus * kw_in, -load_kw), from_grid * kw_in)
-            power_kw = min(kw, room_kw, import_kw[row] - load_kw, charge_kw)
+            most_kw = min(kw, room_kw, import_kw[row] - load_kw)
+            if load_kw < 0 and export_price[row, step] > import_price[row, step]:
+                charge_kw = _mixed_kw((targets_kwh[step, 3:] - stored_kwh[row]) * kw_in, -load_kw, most_kw)
+            power_kw = min(most_kw, charge_kw)
             if power_kw <= 0:
                 wanted_kw = max(-spare * kw_out, -room_kw)
                 power_kw = -max(0.0, min(wanted_kw, kw, load_kw, stored_kwh[row] * kw_out))
             battery_kw[row, step] = power_kw
             stored_kwh[row] += power_kw / (kw_in if power_kw > 0 else kw_out)
     return battery_kw
+
+
+@numba.njit(cache=True)
+def _mixed_kw(wanted_kw, surplus_kw, most_kw):  # type: ignore[no-untyped-def]
+    """The highest charge that is wanted at any mix, if the grid would really give that part of it."""
+    best_kw = min(wanted_kw[0], most_kw)
+    for mix in range(1, _MIXES):
+        kw = min(wanted_kw[mix], most_kw)
+        if kw * (1 - mix / _MIXES) >= surplus_kw:
+            best_kw = max(best_kw, kw)
+    return best_kw
 
 
 @numba.njit(cache=True)
