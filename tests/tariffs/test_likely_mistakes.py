@@ -70,6 +70,10 @@ def test_a_few_negative_hours_may_be_loaded_alone():
         (TariffTerms("UTC", 0.3, -0.08, day_ahead=DayAhead("entsoe", "BE")), ["export_price"]),
         (TariffTerms("UTC", 0.3, -0.01, day_ahead=DayAhead("entsoe", "BE", 1, 1)), []),
         (TariffTerms("UTC", 0.3, 0.0, (Rate("10:00", "15:00", export_price=-0.01),)), []),
+        (
+            TariffTerms("UTC", 0.3, 0.0, (Rate("16:00", "19:00", import_price=0.5, export_price=-0.3),)),
+            ["rates[0].export_price"],
+        ),
     ],
 )
 def test_terms_are_doubted_if_export_nearly_always_costs_money(terms, fields):

@@ -46,6 +46,7 @@ from lowmere.runtime.tables.table import TOTALS, column_key, shortened
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS, EXPORT_CAP)
+KNOWN_BRANCH_COLUMNS = (*BRANCH_COLUMNS, "firm_cap_kw", "meters")
 KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
@@ -136,12 +137,12 @@ class InputReview:
             self._branches(path, feeders)
 
     def _branches(self, path: Path, feeders: Sequence[Feeder]) -> None:
-        self.columns(path, BRANCH_COLUMNS, (*BRANCH_COLUMNS, "firm_cap_kw"))
+        self.columns(path, BRANCH_COLUMNS, KNOWN_BRANCH_COLUMNS)
         for row in read_rows(path, BRANCH_COLUMNS):
             feeder, branch = _place_of(row, feeders)
             assert branch
             doubts = [*_total_doubts("branch_id", branch.branch_id), *branch_doubts(feeder, branch)]
-            self.add(f"{path}, row {row.number}", doubts)
+            self.add(f"{path}, row {row.number}", [*doubts, *_nesting_doubts(row.cells, feeder)])
 
     def tariff(self, path: Path) -> float:
         """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
@@ -175,6 +176,17 @@ def _place_of(row: cells.Row, feeders: Sequence[Feeder]) -> tuple[Feeder, Branch
 def _total_doubts(column: str, name: str) -> list[Doubt]:
     sentence = f"found {name!r}. If this row is a spreadsheet's total, delete it."
     return [Doubt(column, sentence)] if column_key(name) in TOTALS else []
+
+
+def _nesting_doubts(branch: Mapping[str, str], feeder: Feeder) -> list[Doubt]:
+    """A doubt about each unknown column in which a branch's row names another, as a parent would be."""
+    others = {each.branch_id for each in feeder.branches} - {branch["branch_id"], feeder.feeder_id}
+    sentence = "One branch can't hold another, so that branch's cap would not hold this one's farms."
+    return [
+        Doubt(column, f"found the branch {name!r}. {sentence}")
+        for column, name in branch.items()
+        if column not in KNOWN_BRANCH_COLUMNS and name in others
+    ]
 
 
 def _places(path: Path, id_column: str) -> dict[str, str]:

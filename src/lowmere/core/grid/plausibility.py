@@ -231,10 +231,14 @@ def find_export_as_a_cost(rows: Sequence[PriceRow]) -> TariffProblem | None:
     """
     if len(rows) < FEWEST_FOR_SIGN_H * INTERVALS_PER_HOUR:
         return None
-    dear_price = sorted(row.import_price for row in rows)[len(rows) * 3 // 4]
-    dear = [row for row in rows if row.import_price >= dear_price > 0]
-    negative = [row for row in dear if row.export_price < 0]
-    if len(negative) <= MOSTLY_NEGATIVE * len(dear):
+    prices = sorted(row.import_price for row in rows)
+    # Where export never earns, it may be paid for only in a short peak.
+    earns = any(row.export_price > 0 for row in rows)
+    for dear_price in prices[len(rows) * 3 // 4], *([] if earns else prices[-1:]):
+        dear = [row for row in rows if row.import_price >= dear_price > 0]
+        if len(negative := [row for row in dear if row.export_price < 0]) > MOSTLY_NEGATIVE * len(dear):
+            break
+    else:
         return None
     row = max(negative, key=lambda each: each.import_price)
     sentence = (
