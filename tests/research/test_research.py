@@ -75,6 +75,7 @@ def returning(method, change):
         ("plan", lambda plan: np.zeros(96), "returned the type ndarray; expected Plan"),
         ("plan", lambda plan: plan._replace(values=plan.values[:, :8]), r"expected \(any, 64\)"),
         ("plan", lambda plan: plan._replace(values=plan.values * np.nan), "NaN"),
+        ("plan", lambda plan: plan._replace(inputs=plan.inputs._replace(import_price=[0.1])), "import_price"),
         ("pace", lambda pace: None, "expected numbers"),
         ("claim", lambda claim: claim[:24], r"the shape \(24,\); expected \(96,\)"),
     ],
@@ -101,6 +102,14 @@ def test_a_model_that_returns_the_wrong_thing_is_named(method, change, message, 
 def test_a_rule_that_returns_the_wrong_thing_is_named(part, function, message):
     with pytest.raises(research.UserError, match=f"the rule's `{part}`.*{message}"):
         research.study(FLEET, research.make_rule(**{part: function}), rounds=3, processes=1)
+
+
+@pytest.mark.slow
+def test_a_rule_may_return_a_list_for_an_array():
+    rule = research.make_rule(gains=lambda rewards, violations: [1.0] * len(rewards))
+    as_array = research.make_rule(gains=lambda rewards, violations: np.ones(len(rewards)))
+    found, expected = (research.study(FLEET, each, rounds=3, processes=1) for each in (rule, as_array))
+    assert found.score == expected.score
 
 
 def test_compare_gives_a_row_for_each_combination():

@@ -41,6 +41,8 @@ class CheckedModel(Model):
         for name, values, width in ("net_kw", plan.net_kw, DAY), ("values", plan.values, CELLS):
             _require_type(f"the model's `plan`, in `{name}`,", values, np.ndarray)
             _require_array(f"the model's `plan`, in `{name}`,", values, (None, width))
+        for name, values in plan.inputs._asdict().items():
+            _require_array(f"the model's `plan`, in `inputs.{name}`,", values, (DAY,), may_be_infinite=True)
         if len(plan.values) < steps:
             raise UserError(f"the model's `plan` returned {len(plan.values)} steps; expected {steps}")
         return plan
@@ -74,7 +76,7 @@ def checked_rule(rule: Rule) -> Rule:
         def call(first: Floats, *others: Floats) -> Floats:
             result: Floats = part(first, *others)
             _require_array(f"the rule's `{name}`", result, shape(first), may_be_infinite=name == "propose")
-            return result
+            return np.asarray(result, float)
 
         return part and call
 
