@@ -65,6 +65,8 @@ def test_import_export_and_several_arrays_can_be_named(load):  # noqa: F811
         "Eindtijd",
         "Sluttid",
         "To",
+        *("IntervalEnd", "ValidTo", "Period to", "Til dato", "Bis-Datum", "Zeit bis UTC", "Hora final"),
+        *("Data do", "Data końca", "Endedatum", "Periode t/m"),
     ],
 )
 def test_a_column_that_says_end_in_another_language_dates_rows_by_their_end(load, name):  # noqa: F811
@@ -72,9 +74,35 @@ def test_a_column_that_says_end_in_another_language_dates_rows_by_their_end(load
     assert is_right(load)
 
 
+@pytest.mark.parametrize("name", ["Datum von bis", "Date (final)", "Datum (alle)", "Time set to CET"])
+def test_a_word_for_end_that_means_something_else_leaves_rows_dated_by_their_start(load, name):  # noqa: F811
+    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load)
+
+
+@pytest.mark.parametrize("label", ["Gesamtsumme", "Σύνολο", ""])
+def test_a_last_row_that_adds_up_the_others_is_passed_over_in_any_language(load, label):  # noqa: F811
+    rows = lines("{0};{2}")
+    load("\n".join([*rows, f"{label};{sum(KW[: len(rows)])}"]), header="time;demand_kw")
+    assert is_right(load)
+
+
 @pytest.mark.parametrize("name", ["Beginn", "Data do consumo", "Kalenderdatum", "Time converted to local"])
 def test_any_other_dates_them_by_their_start(load, name):  # noqa: F811
     load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load)
+
+
+@pytest.mark.parametrize("name", ["Datum von bis", "Date (final)", "Datum (alle)", "Time set to CET"])
+def test_a_word_for_end_that_means_something_else_leaves_rows_dated_by_their_start(load, name):  # noqa: F811
+    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load)
+
+
+@pytest.mark.parametrize("label", ["Gesamtsumme", "Σύνολο", ""])
+def test_a_last_row_that_adds_up_the_others_is_passed_over_in_any_language(load, label):  # noqa: F811
+    rows = lines("{0};{2}")
+    load("\n".join([*rows, f"{label};{sum(KW[: len(rows)])}"]), header="time;demand_kw")
     assert is_right(load)
 
 

@@ -136,7 +136,13 @@ def test_a_time_a_few_seconds_from_a_quarter_hour_starts_it(late_s):
         cells.interval(str(START + timedelta(seconds=10 * late_s)))
 
 
-@pytest.mark.parametrize("last", ["Total,7,", "Summe:,7,", ",3.5,Average", ",7,Total for 2026", ",7,"])
+@pytest.mark.parametrize(
+    "last",
+    [
+        *("Total,7,", "Summe:,7,", ",3.5,Average", ",7,Total for 2026", ",7,", ",7,Kokku"),
+        *(",3.5,Daily average", ",3,Min\n,4,Max", ",4,2026-01-02 Total"),
+    ],
+)
 def test_a_series_row_of_totals_is_passed_over(tmp_path, last):
     (path := tmp_path / "a.csv").write_text(f"site_id,share_kw,time\na,3,2026-01-01\nb,4,2026-01-02\n{last}")
     assert [kw for _, kw, _ in read(path)] == [3, 4]
@@ -151,7 +157,17 @@ def test_a_rosters_last_row_is_passed_over_only_if_it_is_a_bare_total_of_the_oth
     assert len(list(cells.read_rows(path, ["site_id"]))) == 3 - is_total
 
 
-@pytest.mark.parametrize("text", ["(0.25)", "(€0,25)", "0.25-", "\u22120,25"])
+@pytest.mark.parametrize(
+    "text", ["(0.25)", "(€0,25)", "0.25-", "\u22120,25", "\u20130,25 €", "€ -0,25", "£(0.25)", "-0,25 kr"]
+)
 def test_a_negative_number_may_be_written_as_accountants_do(tmp_path, text):
     (path := tmp_path / "a.csv").write_text(f"site_id;share_kw;time\na;{text};2026-01-01", "utf-8")
     assert read(path)[0][1] == -0.25
+
+
+@pytest.mark.parametrize(
+    "data", ["site_id\nSø".encode("utf-32"), "site_id\n".encode("utf-8-sig") + "Sø".encode("cp1252")]
+)
+def test_a_byte_order_mark_is_no_part_of_the_first_heading(tmp_path, data):
+    (path := tmp_path / "a.csv").write_bytes(data)
+    assert [row.cells for row in cells.read_rows(path, ["site_id"])] == [{"site_id": "Sø"}]

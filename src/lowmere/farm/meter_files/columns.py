@@ -30,7 +30,7 @@ from lowmere.farm.meter_files.rows import (
     unreadable,
 )
 from lowmere.farm.meter_files.unread import columns_with_figures, misread, missed_flow
-from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, is_total
+from lowmere.runtime.tables.table import Table, column_key, is_row_of_units
 from lowmere.runtime.tables.times import TimeReader, zone_named
 
 _MIDNIGHT = re.compile("[ T]0?0:00(:00)?$")
@@ -116,7 +116,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
             else:
                 rows.add(number, time, total("demand", number, cells), sun or 0.0)
         except ValueError as error:
-            if is_total(cells, stamp(cells)):
+            if table.is_series_total(number, cells, stamp(cells)):
                 continue
             hint = "; --time-format takes other forms" * bool(
                 re.search("is not a time|month first", str(error))

@@ -35,15 +35,21 @@ OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "
 TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
-# Which end of a row a column of times gives. A preposition counts only as the name's last word.
+# Which end of a row a column of times gives. A preposition counts only as the name's first or last word, and
+# a word that is common in another language only beside one for a time in its own.
+_FROM, _TO = "from|von|ab|van|vanaf|fra|fr[aå]n|desde|dalle|od", "to|until|bis|tot|till?|hasta"
 _SIDES = {
     "start": re.compile(
-        r"\b(start|beginn?|anfang|d[eé]but|in[ií]cio|inizio|alku|pocz[aą]tek|za[cč][aá]tek)|(beginn|start)\b"
-        r"|^from$|\b(von|ab|van|vanaf|fra|fr[aå]n|desde|dalle|od)$"
+        r"\b(start|beginn?|anfang|d[eé]but|in[ií]cio|inizio|alku|pocz[aą]t(ek|ku)|rozpocz|za[cč][aá]tek)"
+        rf"|(beginn|start)\b|^({_FROM})\b|\b({_FROM})( ({_TO}))?$"
     ),
     "end": re.compile(
-        r"\b(end|fin|fine|fim|final|koniec|konec|t[eé]rmino)\b|\b(end(zeit|datum)|eind|slut|loppu|p[aä]{2}tty)"
-        r"|(\b|intervall|zeitraum|perioden|mess)ende\b|^to$|\b(until|bis|tot|till?|hasta|alle|at[eé]|do)$"
+        r"\b(end|fine|fim|koniec|konec|ko[nń]ca|t[eé]rmino|v[eé]ge|kraj|l[oõ]pp|pabaiga|beigas)\b|^fin de\b"
+        r"|\bfin$|\b(de|fecha|hora|date|heure) fin\b|\b(hora|fecha|data) final\b"
+        r"|\b(ende?(zeit|datum)|eind|slut|loppu|p[aä]{2}tty|zako[nń]cz|sf[aâ]r[sșş]it)"
+        r"|(\b|intervall|zeitraum|perioden|stunden|mess)ende\b"
+        rf"|^({_TO})\b|\b({_TO}|t m|at[eé])$"
+        r"|(^|\b(ora|orario) )alle$|(^|\b(data|datum|czas|godzina|okres) )do$"
     ),
 }
 _LOCAL_WORDS = {"local", "bst", "ist", "dst", "standard", "london", "dublin"}
@@ -58,7 +64,8 @@ def words_of(name: str) -> set[str]:
 
 
 def named_sides(name: str) -> set[str]:
-    """Which of "start" and "end" the name of a column of times says, in any of a dozen languages."""
+    """Which of "start" and "end" the name of a column of times says, in Europe's main languages."""
+    name = re.sub(r"(?<=[a-z])(?=[A-Z])|(?i:(?<![a-z])(?<!to[ _])(utc|gmt|ces?t)(?![a-z]))", " ", name)
     texts = (" ".join(_in_order(each)) for each in (name, re.sub(r"[(\[].*?[)\]]", "", name)))
     return {side for text in texts for side, words in _SIDES.items() if words.search(text)}
 

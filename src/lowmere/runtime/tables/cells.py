@@ -66,31 +66,12 @@ def _sums_up(row: Row) -> bool:
     A farm may be called Total, and its figures may happen to be sums, so a total has no other words.
     """
     if "time" in row.cells:
-        return is_total(row.cells.values(), row.cells["time"]) or (not row.cells["time"] and _adds_up(row))
+        return row.table.is_series_total(row.number, row.cells.values(), row.cells["time"])
     label = next(filter(None, row.cells.values()), "")
     if not (is_total([label], "") or not next(iter(row.cells.values()))):
         return False
-    words = [text for text in row.cells.values() if text and math.isnan(_figure(row.table, text))]
-    return words in ([], [label]) and (not words or is_total(words, "")) and _adds_up(row)
-
-
-def _adds_up(row: Row) -> bool:
-    """Whether it is the last row, and one of its figures is the sum of those above it."""
-    if row.number != row.table.last_row:
-        return False
-    *above, last = ([_figure(row.table, text) for text in cells] for _, cells in row.table.rows())
-    columns = ([each for each in column if each and each == each] for column in zip(*above, strict=True))
-    return bool(above) and any(
-        parts and math.isclose(sum(parts), total, rel_tol=1e-3)
-        for parts, total in zip(columns, last, strict=True)
-    )
-
-
-def _figure(table: Table, text: str) -> float:
-    try:
-        return float(table.number(text))
-    except ValueError:
-        return math.nan
+    words = [text for text in row.cells.values() if text and math.isnan(row.table.figure(text))]
+    return words in ([], [label]) and (not words or is_total(words, "")) and row.table.adds_up(row.number)
 
 
 def _without_unit(text: str, column: str) -> str:

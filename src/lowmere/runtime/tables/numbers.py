@@ -2,8 +2,11 @@
 
 import re
 
-_WRITTEN = re.compile(r"([-+\u2212]?)[€£$]? ?([0-9][0-9., ']*|[.,][0-9]+)([eE][-+]?[0-9]+)? ?[€£$]?")
-_ACCOUNTANTS_MINUS = re.compile(r"\(([€£$0-9., ']+)\)|([€£$0-9., ']+)-")
+_SIGN = r" ?(?:[€£$]|kr\.?|zł|Kč|CHF) ?"
+_CURRENCY = re.compile(rf"^([^0-9]?){_SIGN}|{_SIGN}([-)]?)$")  # before or after the digits
+_MINUS = re.compile("^[-\u2010-\u2013\u2212] ?")  # Word processors and web pages make a dash of it.
+_WRITTEN = re.compile(r"([-+]?) ?([0-9][0-9., ']*|[.,][0-9]+)([eE][-+]?[0-9]+)? ?")
+_ACCOUNTANTS_MINUS = re.compile(r"\(([0-9., ']+)\)|([0-9., ']+)-")
 _EITHER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
 _BY_DECIMAL_MARK = {
     mark: re.compile(rf"([0-9]*|[1-9][0-9]{{0,2}}(?:[{other} '][0-9]{{3}})+)(?:[{mark}]([0-9]*))?")
@@ -16,6 +19,7 @@ class Ambiguous(ValueError):
 
 
 def _written(text: str) -> re.Match[str] | None:
+    text = _MINUS.sub("-", _CURRENCY.sub(r"\1\2", text, 1))
     negative = _ACCOUNTANTS_MINUS.fullmatch(text)
     return _WRITTEN.fullmatch(f"-{negative[1] or negative[2]}" if negative else text)
 
@@ -24,7 +28,7 @@ def plain_number(text: str, decimal_mark: str | None) -> str:
     """The number as `float` reads it, or any other text as it is. Raises Ambiguous without a needed mark."""
     if not (written := _written(text)):
         return text
-    sign, digits, exponent = written[1].replace("\u2212", "-"), written[2].strip(), written[3] or ""
+    sign, digits, exponent = written[1], written[2].strip(), written[3] or ""
     marks = ".,"
     if not exponent and _EITHER.fullmatch(digits):
         if not decimal_mark:

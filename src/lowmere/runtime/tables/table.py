@@ -1,6 +1,7 @@
 """A CSV file's header and rows, with errors that say where the trouble is. Every CSV input is read here."""
 
 import csv
+import math
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -8,6 +9,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
+
+import numpy as np
 
 from lowmere.errors import UserError
 from lowmere.runtime.tables.numbers import Ambiguous, decimal_mark_of, plain_number
@@ -17,12 +20,15 @@ MAX_COLUMNS = 50_000  # Home Assistant's download has one for each hour.
 LONGEST_PREAMBLE = 30  # lines before the columns' names
 DELIMITERS = ",;\t|"
 LONGEST_QUOTE = 80
-ENCODINGS = "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "cp1252"
+ENCODINGS = "utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32", "cp1252"
 # What spreadsheets call a row that sums up the others.
 TOTALS = {
     *("total", "totals", "subtotal", "grand_total", "sum", "average", "avg", "mean"),
     *("summe", "gesamt", "gesamtergebnis", "mittelwert", "totaal", "totale", "totalt", "summa", "somme"),
+    *("gesamtsumme", "insgesamt", "durchschnitt", "moyenne", "gemiddeld", "gemiddelde", "eindtotaal", "suma"),
+    *("razem", "celkem", "összesen", "yhteensä", "i_alt", "totalsumma", "promedio", "\u03c3"),
 }
+_SUMMARIES = TOTALS | {"min", "max", "minimum", "maximum"}  # A farm may be called Max, but no time is.
 _OTHER_SPACES = re.compile("[\u00a0\u2000-\u200a\u202f\u205f\u3000]")  # no-break, narrow and wide
 _INVISIBLE = re.compile("[\u200b\u200e\u200f\u202a-\u202e\u2060\ufeff]")  # They come with pasted text.
 _LINE = re.compile(r"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
@@ -55,7 +61,7 @@ def is_row_of_units(cells: Sequence[str]) -> bool:
 def is_total(cells: Iterable[str], stamp: str) -> bool:
     """Whether a row of a series has no time, and calls itself a total."""
     labels = [stamp] if any(map(str.isdigit, stamp)) else cells  # `Total 2026` is no time either.
-    return any({key, key.partition("_")[0]} & TOTALS for key in map(column_key, labels))
+    return any({key, *key.split("_")} & _SUMMARIES for key in map(column_key, labels))
 
 
 def read_text(path: Path) -> str:
@@ -72,7 +78,7 @@ def read_text(path: Path) -> str:
     encoding = chardet.detect(data, include_encodings=ENCODINGS, max_bytes=MAX_BYTES)["encoding"]
     if not encoding or "\0" in (text := data.decode(encoding, errors="replace")):
         raise BadInput(f"{path}: is not plain text; save it as CSV in UTF-8")
-    return text
+    return text.removeprefix("\xef\xbb\xbf")  # UTF-8's mark, in a file that has other bytes too
 
 
 @dataclass(frozen=True)
@@ -143,8 +149,29 @@ class Table:
                 mark = "," if "," in text else "."
             return plain_number(text, mark)
 
+    def figure(self, text: str) -> float:
+        """A cell's number, or NaN."""
+        try:
+            return float(self.number(text))
+        except ValueError:
+            return math.nan
+
+    def is_series_total(self, number: int, cells: Iterable[str], stamp: str) -> bool:
+        """Whether a row has no time, and is a total by its name or, in any language, by its sum."""
+        return is_total(cells, stamp) or (not any(map(str.isdigit, stamp)) and self.adds_up(number))
+
+    def adds_up(self, number: int) -> bool:
+        """Whether a row is the last, and one of its figures is the sum of those above it."""
+        if number != self._last_row:
+            return False
+        sums, last = np.zeros(len(self.header)), np.zeros(len(self.header))
+        for _, cells in self.rows():
+            sums += np.nan_to_num(last)
+            last = np.array(list(map(self.figure, cells)))
+        return bool((np.isclose(sums, last, rtol=1e-3, atol=0) & (sums != 0)).any())
+
     @cached_property
-    def last_row(self) -> int:
+    def _last_row(self) -> int:
         """The number of the last row that `rows` gives."""
         return max((number for number, _ in self.rows()), default=0)
 
