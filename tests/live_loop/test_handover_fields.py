@@ -71,6 +71,7 @@ NOT_HANDED_OVER = {
         IntervalMeans: is_witnessed
         ResponseTimes: *
     """,
+    "The next owner asks the meters for it again": "ConstraintLog: _recalled",
     "It starts at its worst": """
         ExportController: _granted_kw _used _ended
         Ledger: *

@@ -5,7 +5,7 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.live.constraint import overload_alarm
-from tests.live_loop.feeder_model import BOTH, CAP_KW, FeederModel
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
 from tests.live_loop.test_what_is_said import Overload
 
 CAPS = pytest.mark.parametrize(
@@ -59,3 +59,68 @@ def test_a_step_in_load_that_the_loop_makes_up_for_raises_no_alarm(meters, at_s)
         feeder.run(1)
         assert not overload_alarm(feeder.status.constraints[0])
     assert feeder.worst_mean < 1
+
+
+def after_a_surge_with_no_owner(meters, surge_kw, outage_s, is_stalled=True):
+    """A feeder at 80% of its cap, whose new owner has missed a surge early in this quarter-hour."""
+    feeder = FeederModel(600.0, 0.0, 0.0, meters=meters)
+    feeder.run(960)
+    feeder.has_owner, feeder.is_stalled[:] = False, is_stalled
+    feeder.set_load(surge_kw)
+    feeder.run(outage_s)
+    feeder.set_load(800.0)
+    feeder.has_owner = True
+    return feeder.change_owner()
+
+
+def looks_until_the_quarter_hour_ends(feeder):
+    """The import cap's status every 10 s, from 50 s after now."""
+    feeder.run(40)
+    while feeder.now_s % 900 < 890:
+        feeder.run(10)
+        yield feeder.status.constraints[0]
+    feeder.run(20)
+
+
+@pytest.mark.parametrize("answering", [BOTH, BOTH[:1]])
+@pytest.mark.parametrize("changes_owner_again", [False, True])
+def test_a_surge_that_only_the_meters_recall_is_in_the_mean_and_its_alarms(answering, changes_owner_again):
+    feeder = after_a_surge_with_no_owner(BOTH, 2200.0, 240)
+    feeder.meters = {name: feeder.meters[name] for name in answering}
+    if changes_owner_again:
+        feeder.run(60)
+        feeder.change_owner()
+    for status in looks_until_the_quarter_hour_ends(feeder):
+        assert status.verdict != "under" and overload_alarm(status)
+        assert status.projected_kw == pytest.approx(1160, abs=20)
+    assert [alarm.kind for alarm in feeder.live.measured(FIRST + 2).alarms].count(AlarmKind.CAP_BREACHED) == 1
+
+
+@pytest.mark.parametrize(("surge_kw", "is_stalled"), [(800.0, True), (1300.0, True), (1800.0, False)])
+def test_a_recalled_mean_that_ends_under_the_cap_raises_no_alarm(surge_kw, is_stalled):
+    feeder = after_a_surge_with_no_owner(BOTH, surge_kw, 240, is_stalled)
+    assert not any(map(overload_alarm, looks_until_the_quarter_hour_ends(feeder)))
+    assert feeder.worst_mean < 1 and not feeder.live.measured(FIRST + 2).alarms
+
+
+@pytest.mark.parametrize(("outage_s", "verdict"), [(20, "under"), (240, "may_be_over")])
+def test_a_gap_that_nothing_recalls_is_not_under_if_it_can_hide_a_breach(outage_s, verdict):
+    feeder = after_a_surge_with_no_owner((), 2200.0, outage_s)
+    for status in looks_until_the_quarter_hour_ends(feeder):
+        assert status.verdict == verdict and not overload_alarm(status)
+        assert verdict == "under" or (status.verdict_on, status.unmeasured_s) == ("mean", outage_s)
+    assert (feeder.worst_mean < 1) == (verdict == "under")
+
+
+def test_export_that_only_the_meters_recall_is_in_its_mean_and_its_alarms():
+    case = Overload("export", BOTH)
+    hold(case, 600, 960)
+    case.now_s += 240
+    case.change_owner()
+    hold(case, 800, 10)
+    for meter_id in BOTH:
+        case.loop.read_mean(case.now_s, meter_id, case.loop.ask_for_mean(case.now_s, meter_id), -1800.0)
+    for status in hold(case, 800, 590)[5:]:
+        assert status.verdict != "under" and overload_alarm(status)
+    hold(case, 800, 20)
+    assert [alarm.kind for alarm in case.loop.measured(FIRST + 2).alarms] == [AlarmKind.EXPORT_OVER_CAP]

@@ -231,6 +231,7 @@ def _verdict_in_words(cap: "ConstraintStatus", now: "DrawNow") -> str:
     if cap.verdict_on == "mean":
         state = "OVER" if cap.verdict == "over" else "MAY BE OVER"
         figures = f"{cap.interval_mean_kw:.0f} kW so far, heading for {cap.projected_kw:.0f} kW"
+        figures += f", without {cap.unmeasured_s:.0f} s that nothing measured" * bool(cap.unmeasured_s)
         return f"{state} the cap in this quarter-hour's mean ({figures})"
     if cap.verdict == "may_be_over":
         words = (

@@ -7,6 +7,7 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import pack
@@ -15,7 +16,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.live.interface import Measured
-from lowmere.core.live.means import Flow, IntervalMeans, Intervals, LatestSums, last_hour
+from lowmere.core.live.means import LONGEST_STEP_S, Flow, IntervalMeans, Intervals, LatestSums, last_hour
 from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import Handover
@@ -65,6 +66,7 @@ class ConstraintLog:
         self.name = ConstraintStatus(kind, branch_id, 0.0).name
         self._over, self._heading_over = Spell(), Spell()
         self._latest, self._has_no_sum = LatestSums(), False
+        self._recalled = IntervalMeans()  # the meters' own mean after a gap, and the readings since
         self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
 
     def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
@@ -73,15 +75,37 @@ class ConstraintLog:
         if self.clock_error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible)
+        if self._recalled.intervals:
+            self._note_recalled(now_s, flow, cap_kw, possible)
         is_alarm = self._over.lasted_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
         self._over.note(now_s, flow.sure_kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw)
         running = self._running_mean(now_s, flow, cap_kw)
         self._heading_over.note(now_s, bool(running and running.is_heading_over))
         self._has_no_sum = False
 
+    def recall(self, intervals: Intervals) -> None:
+        """Take the meters' own mean of this interval so far, which includes time that no owner saw."""
+        self._recalled = IntervalMeans()
+        for interval, each in intervals.items():  # As with readings, the higher meter's is the measured mean.
+            self._recalled.add(interval, each._replace(mean_kw=each.most_kw))
+
+    def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+        """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
+        if (interval := int(now_s // INTERVAL_S)) not in self._recalled.intervals:
+            self._recalled.intervals.clear()
+            return
+        self._recalled.note(now_s, flow, cap_kw, possible)
+        whole, read = self._recalled.intervals[interval], self.means.intervals.get(interval)
+        if read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
+            untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
+            self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
+
     def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
         interval = int(now_s // INTERVAL_S)
-        if not (flow and (so_far := self.means.intervals.get(interval))):
+        so_far, whole = self.means.intervals.get(interval), self._recalled.intervals.get(interval)
+        if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
+            so_far = whole
+        if not (flow and so_far):
             return None
         return RunningMean(so_far, flow, cap_kw, (interval + 1) * INTERVAL_S - now_s)
 
@@ -152,6 +176,16 @@ class ConstraintLog:
             verdict_on="mean" if is_by_mean else "flow",
             noise_kw=float(flow.noise_kw) if flow else 0.0,
         )
+
+
+def with_gap(status: ConstraintStatus, unmeasured_s: float, highest_kw: float) -> ConstraintStatus:
+    """The status, but not `under` if this interval's unmeasured time, at `highest_kw`, would breach it."""
+    if status.verdict != "under" or status.projected_kw is None or status.projected_cap_kw is None:
+        return status
+    cap_kw = status.projected_cap_kw
+    if (highest_kw - cap_kw) * unmeasured_s <= (cap_kw - status.projected_kw) * (INTERVAL_S - unmeasured_s):
+        return status
+    return replace(status, verdict="may_be_over", verdict_on="mean", unmeasured_s=unmeasured_s)
 
 
 def possible_draw(feeder: Feeder) -> Bounded:

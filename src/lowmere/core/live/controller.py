@@ -21,7 +21,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checking_meters import Answer, CheckingMeters, Question, tolerated_kw
-from lowmere.core.live.constraint import ConstraintLog, measured_before, possible_draw, slot_at
+from lowmere.core.live.constraint import ConstraintLog, measured_before, possible_draw, slot_at, with_gap
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews
 from lowmere.core.live.ledger import Ledger, rounding_s
@@ -143,7 +143,8 @@ class FeederController:
         self._recall.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
         so_far = self.intervals.get(int(now_s // INTERVAL_S))
         cap_kw = so_far.cap_kw if so_far else self._cap_kw[slot_at(now_s)]
-        self._regulator.inherit(now_s, self._recall.intervals(cap_kw, 1))
+        self._regulator.inherit(now_s, recalled := self._recall.intervals(cap_kw, 1))
+        self.log.recall(recalled)
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
@@ -370,11 +371,11 @@ class FeederController:
         is_full = bool(draw and draw.kw + reserved_kw > (1 - BINDS_UNDER) * cap_kw)
         steering = bool(sent and (sent.decision.cut or is_full)), reserved_kw
         own = self.log.status(now_s, draw, cap_kw, self._source(now_s, cap_kw, 1), steering)
+        if (unmeasured_s := self._recall.unmeasured_s(now_s)) and self._sums:
+            own = with_gap(own, unmeasured_s, self._sums.worst_draw(slot_at(now_s)).surge_kw)
         if excess_kw_s := self._unmeasured_kw_s(now_s, cap_kw):
             held_back_kw = min(excess_kw_s / make_up_s(now_s, self.responses.allowed_s), cap_kw)
-            own = replace(
-                own, unmeasured_s=self._recall.unmeasured_s(now_s), held_back_kw=float(held_back_kw)
-            )
+            own = replace(own, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
         beyond = self._beyond.alarms(self._feeder.overruled) if self._feeder and not self.is_metered else ()
         return LiveStatus(
             draw_kw=own.kw,

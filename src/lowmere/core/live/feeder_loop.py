@@ -115,7 +115,8 @@ class FeederLoop(FeederController):
         """Take a meter's mean, and make up for any excess in it, of import or of export."""
         super().read_mean(now_s, meter_id, covered_s, kw)
         if self._export:
-            self._export.inherit(now_s, self._recall.intervals(self._export.cap_kw, -1))
+            self._export.inherit(now_s, recalled := self._recall.intervals(self._export.cap_kw, -1))
+            self._export_log.recall(recalled)
 
     def _follow_export(self, feeder: Feeder) -> None:
         self._export = None if feeder.export_cap_kw is None else self._export or ExportController()

@@ -80,6 +80,11 @@ class MeasuredInterval(NamedTuple):
         return self.mean_kw - self.lifted_kw
 
     @property
+    def excess_kw_s(self) -> float:
+        """By how much the readings have passed the cap in all; negative if they are under it."""
+        return (self.mean_kw - self.cap_kw) * self.covered_s
+
+    @property
     def is_covered(self) -> bool:
         """Whether there were enough readings for their mean to be shown."""
         return self.covered_s >= COVERED * INTERVAL_S

@@ -70,11 +70,12 @@ function overInWords(cap, when = "") {
 }
 
 /** The figures behind a verdict that goes by the quarter-hour's mean. Viewers are not given them. */
-export function meanInWords({ kind, branch_id, verdict_on, interval_mean_kw, projected_kw, projected_cap_kw }) {
+export function meanInWords({ kind, branch_id, verdict_on, interval_mean_kw, projected_kw, projected_cap_kw, unmeasured_s }) {
   if (verdict_on !== "mean" || projected_kw === null) return null;
   const whose = { import: "The mean", export: "The mean export", branch: `The mean of branch ${branch_id}` }[kind];
   const end = `At the present flow it ends at ${kw(projected_kw)}, against a cap of ${kw(projected_cap_kw)}`;
-  return `${whose} so far is ${kw(interval_mean_kw)}. ${end}.`;
+  const gap = unmeasured_s ? ` That leaves out ${Math.round(unmeasured_s)} s that nothing measured.` : "";
+  return `${whose} so far is ${kw(interval_mean_kw)}. ${end}.${gap}`;
 }
 
 /** Only a fresh measurement under every cap is good news. A check is none. The server gives each verdict. */
