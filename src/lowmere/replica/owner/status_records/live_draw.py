@@ -11,9 +11,9 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from lowmere.alarms import Alarm
+from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.codec import encode
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -66,7 +66,7 @@ class DrawRecorder:
                 await self._inherit(owner)
         records = {owner: self._record_of(owner) for owner in self._inherited}
         writes = {
-            owner: Put(FeederKeys(owner.feeder_id).live, encode(each))
+            owner: Put(FeederKeys(owner.feeder_id).live, encode_as_format_4(each))
             for owner, each in records.items()
             if each
         }
