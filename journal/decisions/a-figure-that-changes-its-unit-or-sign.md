@@ -51,3 +51,7 @@ no battery exported for over 1 s, and each changed farm showed its fault.
 - Not found until later: the grid's sign while the battery is idle under enough sun, and solar that becomes too small after dark or across a restart, until the farm exports.
 - Solar that is 1,000 times too large passes for sun at dawn and dusk, while it is under the connection.
 - An inverter that trips to exactly a thousandth of its power, just as half that much load ends, is accused until its next sun.
+- The rules were tuned on draws 0 to 3 of the test, and pass them. On draws 4 and 5, which were run only afterwards, 4 of 736 cases fail, and none by export, the connection or
+  a false accusation. In two, a charging battery whose figure became too small kept the farm over its own ceiling for 26 s (its delay is 16) and 53 s (36). In two sound farms
+  with batteries 30 s late, a filed mean was over 4 kW from the true one, probably from gaps under a switching load. The table and the count of accused farms above were
+  measured before the last two rules: that a meter's move must be timely, and that a ramp to 0 is no change of unit.
