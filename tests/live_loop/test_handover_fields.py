@@ -165,6 +165,10 @@ def checked(kind, farms_kw, meters_kw):
     return case
 
 
+def frozen_low(feeder):
+    feeder.meters["main"] = lambda kw: 800 + kw % 1
+
+
 def objecting():
     case = checked("branch", 600, (600, 600))
     case.loop.read_excess(case.now_s, Answer(0.0, vouches=False), "main")
@@ -180,9 +184,7 @@ def disputed():
 SCENARIOS = {
     "low meters": lambda: metered(lambda feeder: reading_low(feeder, 0.85)),
     "late meters": lambda: metered(FAULTS["late"]),
-    "a frozen meter falls silent": lambda: metered(
-        FAULTS["frozen"], lambda feeder: feeder.meters.pop("main")
-    ),
+    "a frozen meter falls silent": lambda: metered(frozen_low, lambda feeder: feeder.meters.pop("main")),
     "a low meter falls silent": lambda: metered(
         lambda feeder: feeder.meters.update(main=lambda kw: kw / 2), lambda feeder: feeder.meters.pop("main")
     ),

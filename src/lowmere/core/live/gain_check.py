@@ -73,12 +73,12 @@ class _Test:
 
     def __init__(self, is_first: bool, is_routine: bool = True) -> None:
         self.is_first = is_first  # Nothing had been found against the meters when it began.
-        self.is_routine = is_routine  # Only the time started it.
+        self.is_routine = is_routine  # No jump of which the meters showed too little started it.
         self.probes: list[Probe] = []
         self.cuts, self.cut = 0, 0.0  # how many have ended; and the part of charging that is being cut
         self.expected_kw = 0.0  # the charging that the next cut should stop; 0 until there is enough
         self.pairs: list[Pair] = []  # from before the cut, and then from during it
-        self.shown_s = math.inf  # from when readings show its latest step; inf before the first cut
+        self.shown_s = math.inf  # from when readings show its latest step; inf while it waits for charging
 
     def sigmas_under(self, gain: float) -> float:
         return Estimate.of(self.probes).sigmas_under(gain) if self.probes else 0.0
@@ -155,7 +155,8 @@ class GainCheck:
             return 0.0
         if bool(test.cut) == (len(test.pairs) == 1):
             return float(test.cut == 1)  # Half a cut would compound if it were repeated.
-        is_whole = response_s <= SLOW_S or test.sigmas_under(self._believed) > SUSPECT_SIGMAS
+        expected_gain = 1.0 if test.is_first else self._believed
+        is_whole = response_s <= SLOW_S or test.sigmas_under(expected_gain) > SUSPECT_SIGMAS
         test.cut, test.shown_s = 0.0 if test.cut else 1.0 if is_whole else 0.5, now_s + response_s
         return test.cut
 
@@ -210,7 +211,8 @@ class GainCheck:
         if level and not (self._test or self.is_gross):
             is_rested = not 0 <= now_s - self._tested_s < REST_S
             if self._is_suspect(level, pair, sigma_kw) and is_full and can_probe and is_rested:
-                self._test, self.test_in_s = _Test(not self.finding, is_routine=False), 0.0
+                shown = (pair.meter_kw - level.meter_kw) / (reading.total_kw - level.batteries.total_kw)
+                self._test, self.test_in_s = _Test(not self.finding, is_routine=shown > 1), 0.0
 
     def _learn_drift(self, moved_kw: float, reading: SumReading, cap_kw: float) -> None:
         """Take one tick's change in the meters less the sum. The sum's noise does not add up over ticks."""
@@ -270,7 +272,8 @@ class GainCheck:
                 self._probes.append(probe)
                 if pair.is_matched:
                     self._judge(now_s, test)
-            test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, now_s
+            # A test may wait for charging to return, but not while it suspends a correction.
+            test.pairs, test.cuts, test.shown_s = [], test.cuts + 1, now_s if self.finding else math.inf
             test.expected_kw = can_probe * pair.batteries.total_kw
             is_spent = test.cuts == MOST_PROBES or not can_probe
             if self._is_settled(test) or was_gross < self.is_gross or is_spent:
