@@ -125,10 +125,6 @@ async def confirm(coop, controllers):
     await until(lambda: not any(each.machine.limits.is_charging_held for each in controllers))
 
 
-def has_greeted(thief, farm):
-    return any(isinstance(each, Hello) and each.card.site_id == farm.site.site_id for each in thief.heard)
-
-
 def send_to(thief, controller):
     """As when the farm dials the replica whose folder was stolen, and the thief answers."""
     controller.link._next = [thief.address]
@@ -251,9 +247,8 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 await until(lambda: all(each.machine.site.share_kw == 1e6 for each in victims))
                 await until(lambda: any(each.patience_s == 1e-9 for each in welcomes))
                 thief.script = lambda hello: [OwnerChanged()]
-                thief.heard = []
                 send_to(thief, victims[1])
-                await until(lambda: has_greeted(thief, misled))
+                await until(lambda: victims[1].link.owner != thief.address)
                 assert victims[0].link.owner == thief.address and victims[0].machine.limits.is_sent_to_share
                 await revoke(coop, "r1")
                 await is_as_if_untouched(coop, victims, honest, farms)
