@@ -208,3 +208,11 @@ def test_a_load_that_switches_on_and_off_for_a_few_hours_of_each_day_is_read(tmp
         farm.kw[noon : noon + 11] = [0, 9] * 5 + [0]
     found = farm.read(tmp_path, farm.columns(Usage=farm.kw))
     assert [kw for kw, _ in found.values()] == approx(farm.kw, abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_first_row_that_holds_what_was_used_before_the_file_is_left_out(tmp_path, layout, seed):
+    farm = Farm(seed)
+    found = farm.read(tmp_path, LAYOUTS[layout](farm, [200, *farm.kw[1:]]))
+    assert {n: kw for n, (kw, _) in found.items()} == approx(dict(enumerate(farm.kw[1:], 1)), abs=0.01)

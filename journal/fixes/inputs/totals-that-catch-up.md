@@ -69,3 +69,5 @@ The price is in columns that write 0 as an empty cell: about three true figures 
 The refusal of lone figures had two faults. Loads that switch on and off for an hour set it off, as did a year of minutes with random zeros.
 And totals at uneven spaces, with no other figures, were read as power. It now asks that most figures stand alone: on that day
 if they are evenly spaced, or else in the file. That year of minutes now takes 5.8 and 6.4 s of CPU, and loses 5 figures.
+
+A file may also begin just after a gap. So in a file of over a day, the first row is no inner figure, and is left out if it is over twice them all.

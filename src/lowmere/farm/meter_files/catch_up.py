@@ -50,7 +50,9 @@ class Column:
             self._until_s > self._ends_s[self._figures]
         )
         self._inner = np.full(len(power), np.nan)
-        inner = self._figures[~self._has_gap]
+        # A file may begin just after a gap. Only a long one has enough other figures to show that.
+        self._is_long = self._ends_s[-1] - starts_s[0] > DAY_S
+        inner = self._figures[~self._has_gap & (self._figures >= self._is_long)]
         self._inner[inner] = power[inner]
         self._highest = float(power[inner].max()) if len(inner) else np.nan
         self._typical = float(np.median(power[inner])) if len(inner) > 1 else np.nan
@@ -58,6 +60,10 @@ class Column:
     def catch_ups(self, is_sun: bool) -> Iterator[tuple[int, Rows]]:
         """Each row that holds a gap's energy, with the rows of that gap which should have held it."""
         yield from self._beside_gaps(is_sun)
+        if self._is_long and self._power[0] > FADING * np.maximum(
+            self._highest, np.nan_to_num(self._power[1])
+        ):
+            yield 0, np.zeros(0, np.intp)
         # A figure that repeats may be frozen, unless the meter is coarse. Only a record is doubted after it.
         run = np.cumsum(np.diff(self._power, prepend=np.nan) != 0)
         is_frozen = (np.bincount(run)[run] >= STUCK) & (self._power > 0)
