@@ -40,3 +40,22 @@ Cutting a secret half of the farms would tell a liar from low meters, but needs 
 ## Found on the way
 
 A test takes the meters at their word, since it needs charging to cut. Between probes it had no time limit, so if the live sum stopped just then, meters that were known to be 25% low held the feeder at 115% for good. Every step of a test now has one.
+
+Noise in two single sums hid a first jump's error of 10% on 2 of 100 seeds. The level after the jump is now the mean of two ticks, with a threshold lowered to match, and 300 seeds then had no miss. Those include the two.
+
+## On seeds that no choice was made on
+
+Each of these had no failure in 100 seeds: 15% low on 20 farms, 25% low, one liar among 30, delays of 15, 45 and 60 s, sound meters, and sound meters behind 30 s batteries.
+The test that a liar among 30 takes no more than its connection failed on 5 of 80 earlier seeds, against 1 of 40 before. That is the trade-off above.
+
+## Cost
+
+The share of the optimum, on seed 5, against the last release. Other changes of the same day are in these runs too. None had a breach.
+
+| fleet | change |
+|---|---|
+| 30 homes, two meters | +0.004 |
+| 269 homes, one meter that goes silent, sticks and reads half | +0.002 |
+| 269 homes, one meter that reads 15% low, loses a phase and reads high | -0.002 |
+
+With the real programs and 30 s batteries, the draw's standard deviation was 4.5% and 4.6% of the cap in two runs.

@@ -33,7 +33,7 @@ DRIFT_TICKS, DRIFT_MEMORY = 3, 60  # that a prompt jump spans, and over which th
 # In standard deviations: a steady level, what the meters missed of a suspicious jump, the least charging that
 # is worth a probe, and a jump that can show an error of 15%.
 STEADY_SIGMAS, SUSPECT_SIGMAS, PROBE_SIGMAS, TELLING_SIGMAS = 2.0, 3.0, 5.0, 10.0
-HINT_SIGMAS = 1.5  # in place of the second, for meters that have never been probed
+HINT_SIGMAS = 1.25  # in place of the second, for meters that have never been probed
 SURPRISE_SIGMAS, FOUND_SIGMAS = 2.0, 4.0  # of a gain: to probe again, and to correct the reading
 BOUND_SIGMAS = 2.0  # of a gain: either side of it, once it is found to be low
 FULL = 0.3  # of the cap: a reading that may stand for an overload, either way, since both may be reversed
@@ -210,7 +210,7 @@ class GainCheck:
         level, self._level = self._level, last
         if level and not (self._test or self.is_gross):
             is_rested = not 0 <= now_s - self._tested_s < REST_S
-            if self._is_suspect(level, pair, sigma_kw) and is_full and can_probe and is_rested:
+            if self._is_suspect(level, last, pair, sigma_kw) and is_full and can_probe and is_rested:
                 shown = (pair.meter_kw - level.meter_kw) / (reading.total_kw - level.batteries.total_kw)
                 self._test, self.test_in_s = _Test(not self.finding, is_routine=shown > 1), 0.0
 
@@ -226,7 +226,7 @@ class GainCheck:
         drift_kw = self._drift * cap_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
         return math.hypot(math.sqrt(2) * reading.noise_kw, drift_kw)
 
-    def _is_suspect(self, before: Pair, after: Pair, sigma_kw: float) -> bool:
+    def _is_suspect(self, before: Pair, landed: Pair, after: Pair, sigma_kw: float) -> bool:
         """Whether a jump that no test made calls for one. A large one that the meters show puts it off."""
         jump_kw = after.batteries.total_kw - before.batteries.total_kw
         if abs(jump_kw) < SUSPECT_SIGMAS * sigma_kw or not self._has_same_farms(before, after, jump_kw):
@@ -234,7 +234,10 @@ class GainCheck:
         if not 0 < after.oldest_s - before.oldest_s <= LONGEST_JUMP_S:
             return False
         missed = self._believed - (after.meter_kw - before.meter_kw) / jump_kw
-        if not self._probes and missed * abs(jump_kw) > HINT_SIGMAS * sigma_kw:
+        # The level after the jump is the mean of two ticks here, since one sum's noise can hide a hint.
+        start_kw, *ends_kw = (each.batteries.total_kw - each.meter_kw for each in (before, landed, after))
+        hint_kw = (sum(ends_kw) / 2 - start_kw) * math.copysign(1.0, jump_kw)
+        if not self._probes and hint_kw > HINT_SIGMAS * sigma_kw:
             return True  # Nothing has yet shown these meters to be sound, and one probe can.
         if abs(missed) <= 1 - GROSS_GAIN:
             if abs(jump_kw) >= TELLING_SIGMAS * sigma_kw:
