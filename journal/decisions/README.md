@@ -2,6 +2,19 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A backup needs a reserve that is read back](a-backup-needs-a-readable-reserve.md)
+- 2027-01-10: [Any one figure of a live farm may change its unit or sign](a-figure-that-changes-its-unit-or-sign.md)
+- 2027-01-10: [What a large farm's floor adds to the live sum is unsure](a-floor-in-the-live-sum-is-unsure.md)
+- 2027-01-10: [The forecast's discharge yields to the live loop](a-forecast-yields-to-the-live-loop.md)
+- 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
+- 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
+- 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
+- 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
+- 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
+- 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
+- 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
+- 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
+- 2027-01-10: [Demand that no reading shows is stated beside the sum](unmeasured-demand-beside-the-sum.md)
 - 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
 - 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)
 - 2027-01-09: [Light and heavy days, and what else two meters leave unused](light-and-heavy-days.md)

@@ -2,6 +2,7 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [Seconds that were not surely dated counted as safe](seconds-that-were-not-surely-dated.md)
 - 2027-01-09: [A change under replicas' fast clocks dropped a cap that was in force](a-cap-dropped-by-a-fast-clock.md)
 - 2027-01-09: [A clock that was behind at a boot ran the battery](a-clock-behind-at-boot.md)
 - 2027-01-09: [A clock that was set just after a start overwrote readings](a-clock-set-after-a-start.md)

@@ -2,6 +2,8 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A feeder meter's word that it is prompt](a-meters-word-that-it-is-prompt.md)
+- 2027-01-10: [A farm's readings that are delayed before the broker](readings-delayed-before-the-broker.md)
 - 2027-01-09: [A broker's restart idled the battery](a-broker-that-forgot-the-charge.md)
 - 2027-01-09: [A Huawei dongle was never read](a-dongle-that-was-never-read.md)
 - 2027-01-09: [One late MQTT receipt could idle a battery for good](a-late-receipt-that-never-cleared.md)

@@ -2,6 +2,9 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A study counted a filled gap as an export breach](a-filled-gap-is-no-export-breach.md)
+- 2027-01-10: [A sleeping inverter declares no sun](a-sleeping-inverter-declares-no-sun.md)
+- 2027-01-10: [Solar that was listed with no limit raised no alarm beforehand](listed-solar-that-nothing-limits.md)
 - 2027-01-09: [A fall in load just after a lower limit was exported](a-fall-in-load-behind-a-moving-limit.md)
 - 2027-01-09: [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
 - 2027-01-09: [A late figure swung the limit on solar](a-late-figure-that-swung-the-solar-limit.md)

@@ -2,6 +2,11 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [One call turns a table's bytes into text](bytes-into-text.md)
+- 2027-01-10: [A column that could be demand or import is asked about](demand-or-import-is-asked.md)
+- 2027-01-10: [OpenADR 3 servers that list every event, and requests that grew with the fleet](openadr-servers-that-list-everything.md)
+- 2027-01-10: [Prices in another currency or sign, and past prices that changed](prices-in-another-currency-or-sign.md)
+- 2027-01-10: [Totals that catch up after a gap](totals-that-catch-up.md)
 - 2027-01-09: [Home Assistant's total for a day was taken for an hour's](a-days-total-in-an-hours-column.md)
 - 2027-01-09: [`--demand-column`, given for one file, dropped the others' solar](a-demand-column-that-dropped-solar.md)
 - 2027-01-09: [A gap in one column was imported as 0](a-gap-in-one-column.md)

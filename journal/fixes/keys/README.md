@@ -2,6 +2,7 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [Revoked keys and logins that still counted](the-safe-way-by-default.md)
 - 2027-01-09: [A founder's first disk helped one thief fork a version](a-founders-first-disk.md)
 - 2027-01-09: [A fourth rotation in a round locked the farm out, and left its old keys in](a-fourth-rotation.md)
 - 2027-01-09: [`check-proof` passed a table that one replica of three had signed](a-proof-on-one-key.md)

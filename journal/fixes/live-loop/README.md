@@ -2,6 +2,13 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [An alarm named no farm, and farms that needed upgrading were called silent](alarms-that-named-no-farm.md)
+- 2027-01-10: [The live sum stopped once its owner had spent its deals](deals-that-ran-out.md)
+- 2027-01-10: [A green verdict after a surge that no owner saw](green-after-a-surge-that-no-owner-saw.md)
+- 2027-01-10: [A green verdict beside a quarter-hour's mean far over the cap](green-beside-a-mean-over-the-cap.md)
+- 2027-01-10: [Relays pinged every sound farm twice a tick](pings-that-doubled-a-farms-data.md)
+- 2027-01-10: [The slowest battery's grant was reserved for too briefly](the-slowest-batterys-grant.md)
+- 2027-01-10: [What a change of owner forgot](what-a-change-of-owner-forgot.md)
 - 2027-01-09: [A branch's breach fired no Prometheus alert](a-branch-breach-that-paged-nobody.md)
 - 2027-01-09: [A long overload with a gap raised no `cap_breached`](a-breach-with-a-gap.md)
 - 2027-01-09: [A change of ranges showed a large farm's draw](a-change-of-ranges-showed-a-large-farm.md)

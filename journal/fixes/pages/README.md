@@ -2,6 +2,8 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [Status overstated the reserve, and called noise export](a-stated-reserve-and-a-false-export.md)
+- 2027-01-10: [What the pages and the report said wrongly](what-the-pages-said-wrongly.md)
 - 2027-01-09: [A click on "Set the cap" was lost](a-button-that-moved-under-a-click.md)
 - 2027-01-09: [The cap's dialog gave one end in two time zones](a-cap-in-two-zones.md)
 - 2027-01-09: [Logging out left the cookie good](a-cookie-that-outlived-its-logout.md)
