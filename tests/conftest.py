@@ -2,7 +2,7 @@
 
 import pytest
 
-pytest_plugins = ["tests.scheduling", "tests.seeding", "tests.timers"]
+pytest_plugins = ["tests.scheduling", "tests.seeding", "tests.timers", "tests.time_of_day"]
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -32,6 +32,7 @@ class _Clock:
 
     def __init__(self) -> None:
         self.elapsed_s, self._lock = 0.0, threading.RLock()
+        self.offset_s = 0.0  # of `time`, and no other function; see time_of_day.py
         self._stopped_at: dict[int, float] = {}
         self._alarms: dict[int, tuple[float, Callable[[], None]]] = {}  # by thread: when, and how to wake it
 
@@ -60,10 +61,10 @@ class _Clock:
         return self.clock_gettime(time.CLOCK_MONOTONIC)
 
     def time(self) -> float:
-        return self.clock_gettime(time.CLOCK_REALTIME)
+        return self.clock_gettime(time.CLOCK_REALTIME) + self.offset_s
 
     def time_ns(self) -> int:
-        return round(self.time() * 1e9) if self.is_stopped else _REAL["time_ns"]()
+        return round(self.clock_gettime(time.CLOCK_REALTIME) * 1e9) if self.is_stopped else _REAL["time_ns"]()
 
     def sleep(self, seconds: float) -> None:
         if not self.is_stopped:

@@ -3,7 +3,7 @@
 import json
 import socket
 import ssl
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import pytest
 
@@ -18,6 +18,7 @@ from lowmere.store.layout import FeederKeys
 from tests.deployment.coop import eventually, running_coop, store_of
 from tests.deployment.farms import in_fallback, running_farms
 from tests.protocol.world import SETTINGS, World
+from tests.time_of_day import now
 
 pytestmark = pytest.mark.cluster
 
@@ -85,7 +86,7 @@ async def test_an_owner_that_has_not_heard_of_an_order_can_store_no_outcome(coop
 
 
 def test_a_tariff_is_loaded_whole_or_not_at_all(coop):
-    today = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=1)
+    today = now().replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=1)
     hours = [(today + timedelta(hours=hour)).isoformat() for hour in range(4)]
 
     def load(*rows: str):

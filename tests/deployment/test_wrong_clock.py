@@ -3,13 +3,14 @@
 import contextlib
 import time
 from collections.abc import Iterator
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
 
 from tests.deployment.coop import FEEDER, Coop, eventually
 from tests.deployment.farms import in_fallback, running_farms
+from tests.time_of_day import now
 
 pytestmark = pytest.mark.cluster
 
@@ -75,7 +76,7 @@ def wrong_coop(folder: Path) -> Iterator[WrongCoop]:
 def test_the_cluster_gets_over_a_jump_of_every_replicas_clock(tmp_path, error_s, restarts, words):
     with wrong_coop(tmp_path) as coop, running_farms(coop) as farms:
         coop.await_a_version(farms)
-        end = f"{datetime.now(UTC) + timedelta(days=2):%Y-%m-%dT%H:00Z}"
+        end = f"{now() + timedelta(days=2):%Y-%m-%dT%H:00Z}"
         coop.ask("caps", "add", "feeder", 590, "--end", end)
         before = coop.rounds()
 
@@ -173,7 +174,7 @@ def test_a_change_through_a_replica_with_a_slow_clock_is_dated_by_the_others(tmp
         eventually(lambda: [each["workers"] for each in coop.health().get("replicas", [])] == [1, 1, 1])
         coop.ask("pause")
         coop.set_clocks(-600, coop.configs[:1])  # The command asks this one first.
-        began = datetime.now(UTC)
+        began = now()
         coop.ask("resume")
         newest = coop.ask("changes")[0]
         assert newest["what"].startswith("resumed")
@@ -184,7 +185,7 @@ def test_a_replica_with_a_wrong_clock_hides_no_cap(tmp_path):
     with wrong_coop(tmp_path) as coop:
         eventually(lambda: [each["workers"] for each in coop.health().get("replicas", [])] == [1, 1, 1])
         cap_kw = 0.9 * FEEDER.cap_kw
-        coop.ask("caps", "add", "feeder", cap_kw, "--end", (datetime.now(UTC) + timedelta(1)).isoformat())
+        coop.ask("caps", "add", "feeder", cap_kw, "--end", (now() + timedelta(1)).isoformat())
         for error_s in -MONTH_S, MONTH_S:
             coop.set_clocks(error_s, coop.configs[:1])  # The command asks this one first.
             assert [each["cap_kw"] for each in coop.ask("caps", "list", "feeder")] == [cap_kw]

@@ -188,6 +188,7 @@ async def test_the_reserve_is_sent_once_though_the_broker_kept_a_report_of_it(fa
         assert [message.payload for message in heard_on(farm, "reserve/set")] == [b"21"]
 
 
+@pytest.mark.deadline
 async def test_garbage_is_silence_at_once_and_does_no_harm(farm):
     powers = ["null", "true", '"unavailable"', '"nan"', '"inf"', "1e999", "9" * 400, "[1]", "{}"]
     garbage = [f'{{"meters": [{{"power": {power}}}]}}' for power in powers]

@@ -8,7 +8,7 @@ import random
 import signal
 import ssl
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import msgspec
 import pytest
@@ -33,6 +33,7 @@ from lowmere.store.layout import FeederKeys
 from tests.deployment.coop import eventually, in_background, until
 from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401
+from tests.time_of_day import now
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["life", "names", "other", "scada", "pair", "program", "takeover"]
@@ -172,7 +173,7 @@ def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_
     for name, bound in added["tokens"].items():
         answers = [post(each, token=bound)[0] for each in operator.replicas]
         assert answers == [200 if name == f"r{number}" else 401 for number in range(REPLICAS)]
-    assert post(time=(datetime.now(UTC) - timedelta(seconds=40)).isoformat())[1]["age_s"] >= 40
+    assert post(time=(now() - timedelta(seconds=40)).isoformat())[1]["age_s"] >= 40
     assert post(time=time.time() + 60)[0] == 200
     assert post()[1]["age_s"] > 50  # By a clock that has shown itself to be fast, this is old.
     for bad in {"time": time.time() + 500}, {"time": "2027-01-05T10:00:00"}, {"time": 0}, {"kw": 1e300}:
