@@ -37,4 +37,4 @@ They hold a real program to a time, and the simulator has no such program.
 | `deployment/test_asking.py`: a command outlasts a stall | It is `async`, so that the command's pause of 0.25 s is not a real one |
 | `cluster/test_rounds.py`: duplicate and stale uploads | The upload window is 10 s, and was 3. It had not failed. It asserts that every punctual farm was counted, and nothing of the time |
 | `deployment/test_operating.py`, `test_wrong_clock.py`, `meter/test_cluster.py` | They take the time from `time.time()`, which starts at 10:01 UTC, and not from `datetime.now()` |
-| 213 tests of half a second or more | They run in `make test-all`, and no longer in `make test` |
+| 210 test functions that take half a second or more, with their variants | They run in `make test-all`, and no longer in `make test` |
