@@ -17,3 +17,9 @@ A guess may stop charging, and do nothing else. Batteries then add nothing to an
 **Cost.** With no meter, an overload that fits within the floors gets neither discharge nor a page: up to 25% of the cap in the test, whose large farm has 400 kW on a feeder of 1,000. One checking meter brings back the page, and two the discharge, by the rule for load in the reserves. That rule tests again every 15 minutes, so the draw is then over the cap for up to 60 s, or 120 s with batteries that take 30 s. Every quarter-hour's mean stayed under it.
 
 On a measured fleet of 269 sites, whose floors come to 2.3% of the cap, the highest mean after a jump in load rose from 98.6% of the cap to 103.4%, and after a shock from 99.9% to 102.3%. That is load alone, which batteries used to discharge away. Those runs had other changes too, so this is the likely cause and not a proved one. Three fleets with no fault saved the same as before, to three places, with no alarm.
+
+**An independent check of the cost.** The floors' bound is the positive floors plus all the export that they hide, by day and by night. On a made-up feeder of 24 farms with a cap of 1,200 kW, it was 237 kW, of which 190 was export. A true night load of 1,400 kW, with no lift at all, stayed there with no page. Before, batteries held it under the cap for 105 minutes. Under a cap of 1,050 kW, batteries took it to 1,268 kW and no further, also with no page. On a branch of 700 kW the bound was 327 kW, of which 139 was export, against a true 849.
+
+The export part can't be there at night, but nothing that the owner holds shows when that is. The hourly sum bounds the sun only loosely, and a feeder's zone may be unstated. Each farm could declare the hours in which it never generates. That was not built, since updates and the check's state must stay as replicas of 0.6.0 read them during an upgrade.
+
+The same check found that a meter's "over the cap" made the whole sum count as sure. After 200 s at 102%, that paged for the rest of a quarter-hour whose mean was under 98%. The floors now stay unsure down to the cap. Test: `tests/live_loop/test_checking_meters.py`.

@@ -258,3 +258,19 @@ def test_one_sound_meter_raises_the_alarm_for_an_overload_that_a_floor_could_exp
     feeder.gains["main"] = 0.7
     assert under_load(feeder, 1140, 900, 370.0) and max(feeder.charged_kw[-800:]) == 0
     assert feeder.live.intervals[FIRST].is_breach
+
+
+def test_a_lone_meter_that_reads_low_allows_no_charging_in_an_overload_that_a_floor_could_explain():
+    feeder = beside_a_large_farm()
+    feeder.gains = {"main": 0.7}
+    under_load(feeder, 1140, 900, 370.0)
+    assert max(feeder.charged_kw[-800:]) == 0 and feeder.status.constraints[0].verdict == "may_be_over"
+
+
+def test_a_floor_is_no_more_sure_in_the_running_mean_for_a_meter_having_read_over_the_cap():
+    feeder = beside_a_large_farm()
+    feeder.gains, feeder.is_stalled[:] = {"main": 1.0}, True
+    under_load(feeder, 950, 600)
+    assert under_load(feeder, 1020, 200)
+    under_load(feeder, 950, 60)
+    assert not under_load(feeder, 950, 640) and feeder.worst_mean < 0.98

@@ -155,12 +155,14 @@ class CheckingMeters:
         over_kw, (least_kw, most_kw) = cap_kw + JUST_OVER_KW, summed.bounds_alone
         kw, most_kw = max(summed.kw, over_kw), max(most_kw, over_kw)
         bounds = Bounded(max(least_kw, over_kw) if len(meters) >= METERS_NEEDED else least_kw, most_kw)
+        lifted_kw = min(summed.lifted_kw, kw - over_kw)  # The meter shows only that it is over the cap.
         return Flow(
             kw,
             bounds,
             f"only the meter {meters[0]} shows it",
-            untold_kw=max(most_kw - summed.unreserved_kw - kw, 0.0),
+            untold_kw=max(most_kw - summed.unreserved_kw - kw, 0.0) + lifted_kw,
             unreserved_kw=summed.unreserved_kw,
+            lifted_kw=lifted_kw,
         )
 
     def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
