@@ -124,3 +124,15 @@ def test_export_that_only_the_meters_recall_is_in_its_mean_and_its_alarms():
         assert status.verdict != "under" and overload_alarm(status)
     hold(case, 800, 20)
     assert [alarm.kind for alarm in case.loop.measured(FIRST + 2).alarms] == [AlarmKind.EXPORT_OVER_CAP]
+
+
+def test_a_clock_that_is_set_back_after_a_recall_stops_no_reading():
+    case = Overload("import", BOTH)
+    hold(case, 600, 960)
+    case.now_s += 600
+    hold(case, 800, 10)
+    for meter_id, kw in zip(BOTH, (500.0, 1800.0), strict=True):
+        case.loop.read_mean(case.now_s, meter_id, case.loop.ask_for_mean(case.now_s, meter_id), kw)
+    hold(case, 800, 10)
+    case.now_s -= 600
+    assert hold(case, 700, 700)[-1].kw == pytest.approx(700, abs=1)

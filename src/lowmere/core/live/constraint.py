@@ -91,12 +91,13 @@ class ConstraintLog:
 
     def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
-        if (interval := int(now_s // INTERVAL_S)) not in self._recalled.intervals:
-            self._recalled.intervals.clear()
-            return
-        self._recalled.note(now_s, flow, cap_kw, possible)
-        whole, read = self._recalled.intervals[interval], self.means.intervals.get(interval)
-        if read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
+        interval, recalled = int(now_s // INTERVAL_S), self._recalled.intervals
+        if interval in recalled:
+            self._recalled.note(now_s, flow, cap_kw, possible)
+        whole, read = recalled.get(interval), self.means.intervals.get(interval)
+        if not whole:  # The interval has ended, or the clock was set back.
+            recalled.clear()
+        elif read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
             untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
             self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
 
