@@ -32,7 +32,9 @@ class Importer:
     ) -> dict:
         self._csv.write_text(f"{header}\n{rows}", encoding)
         arguments = ["import", str(self._config), str(self._csv), "--json", *options]
-        return json.loads(CliRunner().invoke(farm, arguments, catch_exceptions=False).stdout)
+        result = CliRunner().invoke(farm, arguments, catch_exceptions=False)
+        self.warnings = result.stderr
+        return json.loads(result.stdout)
 
     def demand_kw(self, first: int = FIRST) -> dict[int, float]:
         return {interval - first: kw[0] for interval, kw in self.logbook.readings(0, 2**40).items()}

@@ -74,19 +74,6 @@ def test_a_column_that_says_end_in_another_language_dates_rows_by_their_end(load
     assert is_right(load)
 
 
-@pytest.mark.parametrize("name", ["Datum von bis", "Date (final)", "Datum (alle)", "Time set to CET"])
-def test_a_word_for_end_that_means_something_else_leaves_rows_dated_by_their_start(load, name):  # noqa: F811
-    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
-    assert is_right(load)
-
-
-@pytest.mark.parametrize("label", ["Gesamtsumme", "Σύνολο", ""])
-def test_a_last_row_that_adds_up_the_others_is_passed_over_in_any_language(load, label):  # noqa: F811
-    rows = lines("{0};{2}")
-    load("\n".join([*rows, f"{label};{sum(KW[: len(rows)])}"]), header="time;demand_kw")
-    assert is_right(load)
-
-
 @pytest.mark.parametrize("name", ["Beginn", "Data do consumo", "Kalenderdatum", "Time converted to local"])
 def test_any_other_dates_them_by_their_start(load, name):  # noqa: F811
     load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
@@ -97,6 +84,21 @@ def test_any_other_dates_them_by_their_start(load, name):  # noqa: F811
 def test_a_word_for_end_that_means_something_else_leaves_rows_dated_by_their_start(load, name):  # noqa: F811
     load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
     assert is_right(load)
+
+
+@pytest.mark.parametrize("name", ["Deireadh", "Λήξη", "Interval close time", "Time (finish)"])
+def test_an_unknown_word_that_may_mean_end_is_named_unless_the_stamp_is_given(load, name):  # noqa: F811
+    text, header = "\n".join(lines("{1};{2}")), f"{name};demand_kw"
+    load(text, "--time-column", name, header=header)
+    assert f"the times in {name} were read as each row's start" in load.warnings
+    load(text, "--time-column", name, "--stamp", "end", "--replace", header=header)
+    assert not load.warnings
+
+
+@pytest.mark.parametrize("name", ["time", "Date/Time (UTC+00:00)", "Timestamp (dd/mm/yyyy hh:mm)", "Beginn"])
+def test_a_name_whose_words_are_all_known_gives_no_warning(load, name):  # noqa: F811
+    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load) and not load.warnings
 
 
 @pytest.mark.parametrize("label", ["Gesamtsumme", "Σύνολο", ""])

@@ -33,6 +33,19 @@ _SYNONYMS = {
 }
 OTHER_WORDS = {"price", "cost", "rate", "tariff", "reactive", "kvar", "kvarh", "self"}
 TIME_WORDS = {"time", "timestamp", "datetime", "date", "start", "end"}
+_PLAIN_TIME_WORDS = {
+    "stamp",
+    "and",
+    "of",
+    "day",
+    "hour",
+    "interval",
+    "period",
+    "read",
+    "reading",
+    "cet",
+    "cest",
+}
 # Not the start of `kW h`, `kW-h` or `w/o`.
 _NAMED_UNIT = re.compile(r"(?<![a-z])k?wh?(?![a-z]|[^a-z0-9]+(?:h|hrs?|hours?)(?![a-z])|/ *[a-z])")
 # Which end of a row a column of times gives. A preposition counts only as the name's first or last word, and
@@ -68,6 +81,12 @@ def named_sides(name: str) -> set[str]:
     name = re.sub(r"(?<=[a-z])(?=[A-Z])|(?i:(?<![a-z])(?<!to[ _])(utc|gmt|ces?t)(?![a-z]))", " ", name)
     texts = (" ".join(_in_order(each)) for each in (name, re.sub(r"[(\[].*?[)\]]", "", name)))
     return {side for text in texts for side, words in _SIDES.items() if words.search(text)}
+
+
+def is_plain_time(name: str) -> bool:
+    """Whether every word in the name of a column of times is known, so that none can mean "end"."""
+    others = words_of(_NAMED_ZONE.sub(" ", name.lower())) - TIME_WORDS - _LOCAL_WORDS - _PLAIN_TIME_WORDS
+    return not any(word.strip("dmyhs0123456789") for word in others)  # as in `dd/mm/yyyy hh:mm`
 
 
 def _in_order(name: str) -> list[str]:
