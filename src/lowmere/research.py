@@ -28,7 +28,6 @@ from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.report.result import Result, Totals
 from lowmere.lab.report.with_meters import with_meters
-from lowmere.lab.study.checked_parts import checked_rule
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
 from lowmere.learning.model import ScenarioPlanner
@@ -148,7 +147,8 @@ def study(
         out: A run folder to keep. The default is to keep none.
         on_round: Called with 0 at the start, and then with each round's number as it ends.
     """
-    fleet, chosen = _fleet(fleet), _rule(rule)
+    fleet = _fleet(fleet)
+    _rule(rule)
     if meters is not None:
         fleet = with_meters(fleet, bool(meters))
     if not isinstance(faults, str | os.PathLike | Mapping | None):
@@ -158,7 +158,7 @@ def study(
     planned = NO_FAULTS if faults is None else read_faults(faults, fleet, None)
     options = StudyOptions(
         None if rounds is None else _whole("rounds", rounds, 1),
-        rule if isinstance(rule, str) else checked_rule(chosen),
+        rule,
         _whole("seed", seed, 0),
         bool(check),
         None if processes is None else _whole("processes", processes, 1),

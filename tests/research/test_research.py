@@ -92,6 +92,8 @@ def test_a_model_that_returns_the_wrong_thing_is_named(method, change, message, 
         ("aggregate", lambda parameters, steps, weights: parameters * np.nan, "NaN"),
         ("aggregate", lambda parameters, steps, weights: np.zeros(48), r"expected \(6,\)"),
         ("weights", lambda rewards, violations: rewards * np.nan, "NaN"),
+        ("weights", lambda rewards, violations: 0 * rewards - 0.01, "a lowest of -0.01"),
+        ("weights", lambda rewards, violations: 0 * rewards + 1.5 / len(rewards), "a sum of 1.5"),
         ("gains", lambda rewards, violations: None, "expected numbers"),
         ("optimiser", lambda step, state: step, "a step, and a dictionary"),
         ("optimiser", lambda step, state: (step, {"mean": step * np.nan}), "NaN"),
@@ -102,6 +104,18 @@ def test_a_model_that_returns_the_wrong_thing_is_named(method, change, message, 
 def test_a_rule_that_returns_the_wrong_thing_is_named(part, function, message):
     with pytest.raises(research.UserError, match=f"the rule's `{part}`.*{message}"):
         research.study(FLEET, research.make_rule(**{part: function}), rounds=3, processes=1)
+
+
+@pytest.mark.slow
+def test_a_rule_from_another_package_is_checked_too(tmp_path, monkeypatch):
+    made = "research.make_rule(weights=lambda rewards, violations: 0 * rewards + 1)"
+    (tmp_path / "heavy_rules.py").write_text(f"from lowmere import research\nHEAVY = {made}\n")
+    (package := tmp_path / "heavy_rules-1.dist-info").mkdir()
+    (package / "METADATA").write_text("Name: heavy-rules\nVersion: 1\n")
+    (package / "entry_points.txt").write_text("[lowmere.rules]\nheavy = heavy_rules:HEAVY\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(research.UserError, match=r"the rule's `weights`.*a sum of at most 1"):
+        research.study(FLEET, "heavy", rounds=3, processes=1)
 
 
 @pytest.mark.slow

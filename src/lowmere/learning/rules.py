@@ -62,6 +62,11 @@ def rule_names() -> list[str]:
     return sorted({*_BUILT_IN, *entry_points(group=ENTRY_POINT_GROUP).names})
 
 
+def is_built_in(rule: str | Rule) -> bool:
+    """Whether this is the name of a rule that ships with Lowmere."""
+    return isinstance(rule, str) and rule in _BUILT_IN
+
+
 def rule_named(name: str) -> Rule:
     """A built-in name always wins, so installing a package can't change a running co-op's rule."""
     if name in _BUILT_IN:

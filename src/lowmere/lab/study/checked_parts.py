@@ -21,6 +21,7 @@ from lowmere.learning.strategies.strategy import MOST_STATE, State
 from lowmere.learning.update import PARAMETERS, LocalUpdate, flaw
 
 Shape = tuple[int | None, ...]  # None is any length but 0
+_ROUNDING = 1e-4  # of a sum of many 32-bit weights
 
 
 class CheckedModel(Model):
@@ -80,6 +81,15 @@ def checked_rule(rule: Rule) -> Rule:
 
         return part and call
 
+    def weights(rewards: Floats, violations: Floats) -> Floats:
+        found: Floats = checked("weights", rule.strategy.weights)(rewards, violations)
+        if found.min() < 0 or found.sum() > 1 + _ROUNDING:
+            raise UserError(
+                f"the rule's `weights` returned a lowest of {found.min():g} and a sum of {found.sum():g}; "
+                "expected none below 0, and a sum of at most 1"
+            )
+        return found
+
     def optimiser(step: Floats, state: State) -> tuple[Floats, State]:
         assert rule.strategy.optimiser
         result = rule.strategy.optimiser(step, state)
@@ -92,9 +102,10 @@ def checked_rule(rule: Rule) -> Rule:
             raise UserError(f"the rule's `optimiser` may keep at most {MOST_STATE} numbers in its state")
         return result
 
-    parts = {name: checked(name, getattr(rule.strategy, name)) for name in ("weights", "aggregate", "gains")}
+    parts = {name: checked(name, getattr(rule.strategy, name)) for name in ("aggregate", "gains")}
+    parts |= {"weights": weights, "optimiser": rule.strategy.optimiser and optimiser}
     return rule._replace(
-        strategy=rule.strategy._replace(**parts, optimiser=optimiser if rule.strategy.optimiser else None),
+        strategy=rule.strategy._replace(**parts),
         propose=checked("propose", rule.propose, lambda _: (None, DAY)),
         price=checked("price", rule.price),
     )

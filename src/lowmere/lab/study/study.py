@@ -38,10 +38,11 @@ from lowmere.lab.run.scenario import (
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
+from lowmere.lab.study.checked_parts import checked_rule
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
 from lowmere.lab.study.live_feeder import LiveFeeder
 from lowmere.learning.interface import Model
-from lowmere.learning.rules import Rule
+from lowmere.learning.rules import Rule, is_built_in, rule_named
 from lowmere.runtime.clock import INTERVAL_S
 
 
@@ -206,7 +207,9 @@ class Study:
 
     def _terms(self, feeder: Feeder) -> RoundConfig:
         terms, options = RoundConfig.of(self._settings, feeder), self._options
-        return replace(terms, merge=CheckedMerge(feeder, options.rule, terms.noise_kw, options.check))
+        rule = rule_named(options.rule) if isinstance(options.rule, str) else options.rule
+        rule = rule if is_built_in(options.rule) else checked_rule(rule)
+        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, options.check))
 
 
 def _possible(faults: Faults) -> tuple[Faults, list[str]]:
