@@ -45,6 +45,15 @@ def test_a_market_prices_a_tariff_only_if_its_factors_can_hold_the_rate(
     assert np.isfinite(book.prices("main", 0, DAY, 0)).all() == fits == (not book.currency_problem(terms))
 
 
+@pytest.mark.parametrize("ours", ["GBP", "CHF", "EUR"])
+def test_a_factor_that_may_be_only_tax_is_named_with_the_rate_that_it_must_include(ours):
+    market = DayAhead("entsoe", "BE", 1.2, 0.9)
+    terms = TariffTerms("UTC", 0.0, 0.0, day_ahead=market)
+    note = PriceBook([], {"main": terms}, "UTC", ours, {market.market: "EUR"}).currency_note(terms)
+    must = f"the market's are in EUR, so the factors 1.2 and 0.9 must include what one EUR costs in {ours}"
+    assert note == ("" if ours == "EUR" else must)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_export_with_the_other_sign_is_doubted_however_many_hours_are_truly_negative(tmp_path, seed):
     rng = random.Random(seed)

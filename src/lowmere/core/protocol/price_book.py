@@ -139,6 +139,17 @@ class PriceBook:
                 )
         return ""
 
+    def currency_note(self, terms: TariffTerms) -> str:
+        """What the factors are taken to hold, if the market's currency may not be the co-op's."""
+        if not (day_ahead := terms.day_ahead) or self.currency_problem(terms):
+            return ""
+        theirs, ours = self.market_currencies.get(day_ahead.market, ""), self.currency or terms.currency
+        if theirs in ("", ours):
+            return ""
+        factors = f"the factors {day_ahead.import_factor:g} and {day_ahead.export_factor:g}"
+        must = f", so {factors} must include what one {theirs} costs in {ours}"
+        return f"the market's are in {theirs}{must if ours else ''}"
+
     @property
     def tariff_ids(self) -> set[str]:
         """The tariffs that have terms, or prices on those days."""

@@ -46,8 +46,8 @@ async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> t
             fetch_error=unfit or errors.get(market, ""),
         )
         summary = _in_words(coverage, market.removeprefix(MARKET))
-        if (theirs := book.market_currencies.get(market, "")) not in ("", book.currency) and not unfit:
-            summary += f" (the market's are in {theirs})"
+        if terms and (note := book.currency_note(terms)):
+            summary += f" ({note})"
         found.append(replace(coverage, summary=summary))
     return tuple(found)
 
