@@ -170,7 +170,7 @@ def test_past_prices_stay_through_any_change_of_terms(tmp_path, monkeypatch):
     flat = {"timezone": "UTC", "import_price": 0.25, "export_price": 0.0}
     dearer, market = flat | {"import_price": 0.5}, flat | {"day_ahead": {"source": "entsoe", "area": "BE"}}
     with running_coop(tmp_path) as coop:
-        today = int(time.time() // INTERVAL_S) // DAY
+        today, ended = divmod(int(time.time() // INTERVAL_S), DAY)
         for terms in flat, dearer, market, dearer, None, dearer:
             body = json.dumps(terms).encode() if terms else None
             assert (
@@ -178,8 +178,19 @@ def test_past_prices_stay_through_any_change_of_terms(tmp_path, monkeypatch):
                 == 200
             )
             shown = [each["import_price"] for each in coop.ask("tariff", "show", "main")]
-            assert shown[:1] == [0.25] or int(time.time() // INTERVAL_S) // DAY > today
+            assert shown[:ended] == [0.25] * ended or int(time.time() // INTERVAL_S) // DAY > today
         assert shown[-1] == 0.5
+
+
+def test_new_repeating_prices_hold_at_once_and_leave_those_that_have_ended(tmp_path):
+    with running_coop(tmp_path) as coop:
+        first = int(time.time() // INTERVAL_S)
+        for price in 0.25, 0.5, 0.3:
+            done = set_terms(coop, "main", f'timezone = "UTC"\nimport_price = {price}\nexport_price = 0.0\n')
+            assert "next quarter-hour" not in done.stderr + done.stdout
+            shown = [each["import_price"] for each in coop.ask("tariff", "show", "main")]
+            if (now := int(time.time() // INTERVAL_S)) // DAY == first // DAY:  # The list starts at midnight.
+                assert shown[: first % DAY] == [0.25] * (first % DAY) and shown[now % DAY] == price
 
 
 def test_a_market_in_another_currency_gives_no_prices_until_the_factors_convert_it(tmp_path, monkeypatch):

@@ -23,3 +23,5 @@ Amber writes every price as a cost, so export that earns is negative. Counting n
 ## Past prices
 
 They were stored only when a market was involved, so two changes of terms in a day repriced a booked saving from 0.25 to 0.50. Now every `set`, `unset` and `unload` stores them first, and both special cases are gone. The cost: a slip in the terms or in a load stays in the past prices until a `tariff load` corrects it.
+
+At first that held for the running quarter-hour too, so new repeating prices, which used to hold at once, came up to 15 minutes late. An independent check found that. Between two repeating tariffs, only the quarter-hours that have ended are now stored. If a later change stores the quarter-hour of that one, all of its saving is counted at the new price.

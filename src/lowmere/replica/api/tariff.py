@@ -124,11 +124,15 @@ async def set_terms(
         raise UserError(f"`tariff_id`: {error}") from None
     await _must_be_in(call, body.currency)
     refuse_doubts(terms_doubts(body, usual_price), insist)
-    if problem := (await read_price_book(call.client, range(1))).currency_problem(body):
+    book = await read_price_book(call.client, range(1))
+    if problem := book.currency_problem(body):
         raise Conflict(problem)
     kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
-    if kept := await _keeping_past_prices(call, tariff_id):
+    # Farms reprice the running quarter-hour's saving by a market's price, but not by a repeating one.
+    has_market = bool(body.day_ahead or book.terms.get(tariff_id, body).day_ahead)
+    kept = await _keeping_past_prices(call, tariff_id, keeps_running=has_market)
+    if kept and has_market:
         done += " The new prices start with the next quarter-hour."
     if overriding := await _coming_keys(call, tariff_id, _now(call) + 1):
         done += f" The {len(overriding)} day(s) that were loaded still hold, until `lowmere tariff unload`."
@@ -256,7 +260,9 @@ async def _has_terms(call: RequestContext, tariff_id: str) -> bool:
     return any(await call.read(layout.tariff_terms(tariff_id)))
 
 
-async def _keeping_past_prices(call: RequestContext, tariff_id: str, keeps_coming: bool = True) -> list[Put]:
+async def _keeping_past_prices(
+    call: RequestContext, tariff_id: str, keeps_running: bool = True, keeps_coming: bool = True
+) -> list[Put]:
     """The writes that store the prices so far as loaded ones, so that only a load can change them.
 
     Farms book their saving by past prices, and would take a change in those for a correction.
@@ -267,7 +273,7 @@ async def _keeping_past_prices(call: RequestContext, tariff_id: str, keeps_comin
     book, writes = await read_price_book(call.client, days), []
     for day, key, items in zip(days, keys, loaded, strict=True):
         rows = book.prices(tariff_id, day * DAY, DAY, known_at=now)
-        rows[:, now + 1 - day * DAY :] = np.nan
+        rows[:, now + keeps_running - day * DAY :] = np.nan
         if items or np.isfinite(rows).any():
             writes.append(Put(key, encode(_over(day, tariff_id, rows, items if keeps_coming else []))))
     return writes
