@@ -135,8 +135,14 @@ def after_an_outage(meters, peaks_kw, load_kw, back_s):
 @pytest.mark.parametrize("back_s", [60, 240, 420])
 def test_load_at_the_farms_declared_peaks_in_an_outage_causes_no_breach(meters, back_s):
     feeder = after_an_outage(meters, 1200.0, 1400.0, back_s)
+    feeder.live.ask_for_mean = lambda *_: 0.0  # Meters that post saw that load, but can't be asked for it.
     feeder.run(900 - back_s)
     assert np.mean(feeder.draws_kw[900:]) < CAP_KW
+
+
+def test_time_in_which_both_meters_were_down_holds_no_charging_back():
+    feeder = after_an_outage(BOTH, 1200.0, 400.0, 90)
+    assert feeder.run(500)[-200:].mean() > 0.95 and np.mean(feeder.draws_kw[900:]) < CAP_KW
 
 
 @pytest.mark.parametrize("back_s", [60, 240, 420, 600])

@@ -105,20 +105,25 @@ class Recall:
         return self._asked_s
 
     def answer(self, meter_id: str, covered_s: float, kw: float) -> None:
-        """Take the mean of a meter that was asked."""
-        if meter_id in self._asked and covered_s:
-            self._answers.setdefault(meter_id, (covered_s, kw))
-            if self.gaps:  # A meter's first reading of that time comes up to one step after its start.
-                lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0)
-                self.gaps = self.gaps._replace(unmeasured_s=min(self.gaps.unmeasured_s, lacking_s))
+        """Take the mean of a meter that was asked.
+
+        Time that two meters both lack was seen by nothing. The hourly check covers such load, so that time
+        holds no charging back.
+        """
+        if meter_id not in self._asked:
+            return
+        self._answers.setdefault(meter_id, (covered_s, kw))
+        if self.gaps:  # A meter's first reading of that time comes up to one step after its start.
+            lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0) * (len(self._answers) < 2)
+            self.gaps = self.gaps._replace(unmeasured_s=min(self.gaps.unmeasured_s, lacking_s))
 
     def intervals(self, cap_kw: float, side: int) -> Intervals:
         """The import by the answers if `side` is 1, and the export if -1. Only two make any of it sure."""
-        if not self._answers:
+        if not (answers := [(covered_s, kw) for covered_s, kw in self._answers.values() if covered_s]):
             return {}
-        longest_s = max(covered_s for covered_s, _ in self._answers.values())
+        longest_s = max(covered_s for covered_s, _ in answers)
         # The time that one meter lacks counts as at the cap.
-        flows_kw = [cap_kw + (side * kw - cap_kw) * s / longest_s for s, kw in self._answers.values()]
+        flows_kw = [cap_kw + (side * kw - cap_kw) * s / longest_s for s, kw in answers]
         sure_kw, most_kw = min(flows_kw) * (len(flows_kw) > 1), max(flows_kw)
         bounds_kw = sure_kw, most_kw
         return {self._interval: MeasuredInterval(longest_s, sure_kw, cap_kw, *bounds_kw, *bounds_kw)}
