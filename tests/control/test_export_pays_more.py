@@ -43,6 +43,13 @@ def test_a_small_surplus_is_given_up_to_reach_cheap_import():
     assert 0.85 * by_hand < midday_sun(4.0, export_price=0.15) <= by_hand
 
 
+@pytest.mark.parametrize("export_price", [0.3, 0.5, 1.0])
+def test_a_trickle_of_surplus_does_not_bar_a_thin_margin(export_price):
+    prices = np.where(MIDDAY, 0.12, 0.2), np.full(DAY, export_price)
+    by_hand = 95 * (0.2 - 0.02) - 100 / 0.95 * (0.12 + 0.5 / 40 * (export_price - 0.12))
+    assert 0.85 * by_hand < saving(np.where(MIDDAY, -0.5, 15.0), *prices) <= by_hand
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_no_prices_make_a_battery_lose_money(seed):
     rng = np.random.default_rng(seed)

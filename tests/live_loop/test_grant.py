@@ -62,6 +62,13 @@ def test_increments_add_up_to_the_award_and_a_cut_takes_its_part():
     assert farm.hear(cut=0.25) == approx(45) and farm.hear() == approx(45)
 
 
+@pytest.mark.parametrize(("increment", "expected_kw"), [(0.1, 0), (0.39, 0), (0.41, 41), (1.0, BATTERY_KW)])
+def test_a_grant_too_small_for_a_mix_of_dear_surplus_and_cheap_import_is_left_unused(increment, expected_kw):
+    prices = {"import_price": 0.1, "export_price": 0.5}
+    targets = Targets(math.inf, 0.0, 400.0, **prices, little_surplus_kwh=400.0, surplus_part=0.25)
+    assert Farm(targets, load_kw=-10.0).hear(increment=increment) == approx(expected_kw)
+
+
 def test_a_signal_that_releases_no_award_only_keeps_the_farm_under_its_allowance():
     farm = Farm()
     assert [farm.hear(increment=0.15, releases_awards=False) for _ in range(2)] == approx([15, ALLOWANCE_KW])

@@ -15,8 +15,8 @@ congestion price. That is only an estimate, so the scenarios see from none to tw
 goes by the scenarios' mean.
 
 A farm can't import while it has a surplus to export. So where export pays more than import costs, a charge
-gives up the surplus first, and is priced at the mix of the two. The grid's part of that mix is rounded down
-to quarters, so that no kWh is stored for more than it is worth.
+gives up the surplus first, and is priced at the mix of the two. The battery gets levels of charge for three
+mixes, up to the dearest that any kWh is worth. It rounds the surplus's part up, so it never pays too much.
 
 In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
@@ -81,10 +81,12 @@ class Targets(NamedTuple):
     required_discharge: float = 0.0  # the fraction of the farm's import to take on, whatever the levels
     import_price: float = 0.0  # the tariff, by which the saving is counted
     export_price: float = 0.0
-    # Where export pays more than import costs: charge up to these if the grid gives that part of the power.
-    quarter_grid_kwh: float = 0.0
-    half_grid_kwh: float = 0.0
-    three_quarters_grid_kwh: float = 0.0
+    # Where export pays more than import costs: charge up to these while the surplus gives no more than one,
+    # two or three times `surplus_part` of the power.
+    little_surplus_kwh: float = 0.0
+    more_surplus_kwh: float = 0.0
+    most_surplus_kwh: float = 0.0
+    surplus_part: float = 0.0
 
 
 @numba.njit(cache=True, fastmath=True)
@@ -115,7 +117,7 @@ def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ign
             turns = 0.5 + scenario * _GOLDEN
             cost = grid_cost + 2 * (turns - int(turns)) * congestion
             if stored > 0 and surplus_cost > cost:
-                cost = _mixed_cost(surplus_cost, cost, int(4 * (1 - stored / filled)))
+                cost += (surplus_cost - cost) * stored / filled
                 _buy_or_store(rows[scenario], later[scenario], (filled, cost), (stored, cost))
             elif stored > 0:
                 _buy_or_store(rows[scenario], later[scenario], (filled, cost), (stored, surplus_cost))
@@ -181,12 +183,6 @@ def _prices(inputs, step, battery):  # type: ignore[no-untyped-def]
     return surplus_cost, grid_cost, gain
 
 
-@numba.njit(cache=True, inline="always")
-def _mixed_cost(surplus_cost, grid_cost, quarters):  # type: ignore[no-untyped-def]
-    """The cost of a stored kWh, of which so many quarters come from the grid."""
-    return surplus_cost + (grid_cost - surplus_cost) * quarters / 4
-
-
 @numba.njit(cache=True)
 def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
     """The most that a stored kWh could earn on a day with this load, and at least zero.
@@ -250,11 +246,13 @@ def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
 def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
     """The `Targets` for one step, from the marginal values after it."""
     surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
-    quarter = half = three_quarters = 0.0
-    if surplus_cost > grid_cost:
-        quarter = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 1) - TIE, battery.kwh)
-        half = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 2) - TIE, battery.kwh)
-        three_quarters = _worth_holding_kwh(cells, _mixed_cost(surplus_cost, grid_cost, 3) - TIE, battery.kwh)
+    little = more = most = surplus_part = 0.0
+    premium = (min(surplus_cost, cells[0]) - grid_cost) / 4  # The first kWh is worth the most.
+    if premium > 0:
+        surplus_part = premium / (surplus_cost - grid_cost)
+        little = _worth_holding_kwh(cells, grid_cost + premium - TIE, battery.kwh)
+        more = _worth_holding_kwh(cells, grid_cost + 2 * premium - TIE, battery.kwh)
+        most = _worth_holding_kwh(cells, grid_cost + 3 * premium - TIE, battery.kwh)
     return Targets(
         _worth_holding_kwh(cells, gain + TIE, battery.kwh),
         _worth_holding_kwh(cells, surplus_cost - TIE, battery.kwh),
@@ -262,9 +260,10 @@ def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
         inputs.required_discharge[step],
         inputs.import_price[step],
         inputs.export_price[step],
-        quarter,
-        half,
-        three_quarters,
+        little,
+        more,
+        most,
+        surplus_part,
     )
 
 
@@ -294,10 +293,10 @@ def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # typ
 def _mixed_kw(targets, stored_kwh, surplus_kw, room_kw, kw_in):  # type: ignore[no-untyped-def]
     """The most charging that pays, where the surplus that it gives up first costs more than the grid."""
     most_kw = max(0.0, min((targets.from_surplus_kwh - stored_kwh) * kw_in, room_kw))
-    levels_kwh = targets.quarter_grid_kwh, targets.half_grid_kwh, targets.three_quarters_grid_kwh
-    for quarters in range(1, 4):
-        kw = min((min(levels_kwh[quarters - 1], targets.from_grid_kwh) - stored_kwh) * kw_in, room_kw)
-        if kw * (1 - quarters / 4) >= surplus_kw:
+    levels_kwh = targets.little_surplus_kwh, targets.more_surplus_kwh, targets.most_surplus_kwh
+    for times in range(1, 4):
+        kw = min((min(levels_kwh[times - 1], targets.from_grid_kwh) - stored_kwh) * kw_in, room_kw)
+        if kw * times * targets.surplus_part >= surplus_kw:
             most_kw = max(most_kw, kw)
     return most_kw
 

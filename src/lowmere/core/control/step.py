@@ -138,7 +138,7 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     limit_kw = bounds.award_kw if state.releases_awards else bounds.allowance_kw
     load_kw, left = _load_range_kw(state)[1], _left(state)
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
-    wanted_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left)
+    planned_kw, needed_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left), -math.inf
     slack_kwh = min(REFILL_SLACK * (battery.kwh + bounds.backup_kwh), battery.kwh)  # All backup can't cycle.
     short_kwh = bounds.backup_kwh - max(sample.stored_kwh, 0.0)
     if sample.setpoint_kw < 0:
@@ -146,11 +146,16 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     is_used = short_kwh > REFILL_PART * bounds.backup_kwh and sample.stored_kwh < state.spent_to_kwh
     state.is_refilling = short_kwh > 0 and (state.is_refilling > 0 or is_used or short_kwh > slack_kwh)
     if state.is_refilling:
-        wanted_kw = max(wanted_kw, short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left)
+        needed_kw = short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left
     if least_kw > 0 or state.is_shedding:
         filling_kw = (battery.kwh - usable_kwh) / battery.efficiency * 3600 / BACKUP_TAPER_S
-        wanted_kw = max(wanted_kw, min(least_kw, filling_kw))
-    return bounded_kw(state, sample, wanted_kw, bounds, battery)
+        needed_kw = max(needed_kw, min(least_kw, filling_kw))
+    power_kw = bounded_kw(state, sample, max(planned_kw, needed_kw), bounds, battery)
+    if load_kw < 0 < power_kw < planned_kw and targets.export_price > targets.import_price:
+        # A charge that is cut loses its cheap part, from the grid. What is left may not pay.
+        planned_kw = move_kw(targets, usable_kwh, load_kw, load_kw + power_kw, battery, left)
+        return min(power_kw, max(planned_kw, needed_kw))
+    return power_kw
 
 
 @numba.njit(cache=True)
