@@ -90,6 +90,10 @@ class Draws:
         evidence = self._archive.evidence[self._feeder_id].get(draw.round)
         is_decisive = evidence and evidence.attempts == draw.attempt and draw.round == self._round
         if is_decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
+            # The farm states this beside its values, and the owner adds it to every day of the sum.
+            unmeasured_kw = meter.unmeasured_kw(now).reshape(-1, BLOCK).max(1)
+            for kw in values_kw, true_kw:
+                kw[DAYS] += np.resize(unmeasured_kw, kw[DAYS].shape)
             shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
             is_own = np.eye(self._section_count, dtype=np.int64)[self._section, :, None]
             shares, step_kw = shares[:, None] * is_own, step_kw * is_own

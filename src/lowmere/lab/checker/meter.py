@@ -76,16 +76,19 @@ class SiteTraces:
     def demands_kw(self, now: int) -> Floats:
         """Day x slot: the last week's demand, with each spike that the farm could really have drawn.
 
-        At a time of day with no sound reading, the farm is at its connection.
+        It is 0 at a time of day with no sound reading.
         """
         week = self._week_before(now)
-        demand_kw = self._with_spikes_kw(week)
-        return np.roll(np.where(week.is_sound.any(0), demand_kw, self._site.connection_kw[0]), now % DAY, 1)
+        return np.roll(np.where(week.is_sound.any(0), self._with_spikes_kw(week), 0.0), now % DAY, 1)
+
+    def unmeasured_kw(self, now: int) -> Floats:
+        """By slot, what `demands_kw` may lack: the whole connection, at a time with no sound reading."""
+        return np.roll(np.where(self._week_before(now).is_sound.any(0), 0.0, self._import_kw), now % DAY)
 
     def risen_kw(self, now: int) -> Floats:
-        """As `demands_kw`, with the design rise on top, as far as the connection can carry it."""
+        """The sum of those two, with the design rise on top, as far as the connection can carry it."""
         rise = 1 + self._feeder.safety * self._feeder.design_rise
-        return (rise * self.demands_kw(now)).clip(0, self._import_kw)
+        return (rise * (self.demands_kw(now) + self.unmeasured_kw(now))).clip(0, self._import_kw)
 
     def _with_spikes_kw(self, week: Week) -> Floats:
         read_kw = week.demand_kw + week.spikes_kw
