@@ -43,6 +43,7 @@ from lowmere.farm import app
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.database import FarmDatabase
+from lowmere.lab.cluster.ports import claim_ports
 from lowmere.meter import joining
 from lowmere.provision.keys import CoopKeys
 from lowmere.runtime.clock import WallClock
@@ -86,6 +87,13 @@ async def running(coop, *farms):
         assert not any(task.done() for task in tasks)
 
 
+@pytest.fixture
+def junk():
+    """A thousand replicas' addresses, at which nothing listens."""
+    with claim_ports() as port:
+        yield tuple((f"127.1.{number // 250}.{number % 250 + 1}:{port}",) for number in range(1000))
+
+
 def steal(coop, name):
     return Thief(coop.configs[name], coop.folder / f"thief-{time.monotonic_ns()}")
 
@@ -126,9 +134,25 @@ async def confirm(coop, controllers):
 
 
 def send_to(thief, controller):
-    """As when the farm dials the replica whose folder was stolen, and the thief answers."""
-    controller.link._next = [thief.address]
-    controller.link.hang_up()
+    """As when the farm dials the replica whose folder was stolen, and the thief answers before any other.
+
+    Returns a future of the farm's trouble once that handshake has ended.
+    """
+    link, trouble = controller.link, asyncio.Future()
+
+    async def dial_the_thief_alone():
+        del link._try_next
+        link._next = []
+        link._dials.close()
+        link._dials.start(thief.address, PATIENCE_S)
+        (dial,) = link._dials._dials
+        await until(lambda: dial.connection or dial.task.done())
+        trouble.set_result(link.trouble)
+        await link._try_next()
+
+    link._try_next = dial_the_thief_alone
+    link.hang_up()
+    return trouble
 
 
 async def test_no_version_gets_two_policies(coop):
@@ -199,7 +223,7 @@ async def test_a_false_start_gives_no_version_a_second_policy(coop):
         await publishes(coop, controllers)
 
 
-async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeypatch):
+async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, junk, monkeypatch):
     monkeypatch.setattr(app, "ASK_FOR_LISTS_S", 2.0)
     welcomes, take = [], Session._take_welcome
     monkeypatch.setattr(
@@ -211,7 +235,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
     async with thief.store() as store, running(coop, *others) as honest:
         await publishes(coop, honest)
         ((owner,),) = await store.read(Get(FeederKeys("told").owner))
-        true, junk = honest[0].machine.outcome, tuple((f"127.0.0.1:{port}",) for port in range(1, 1000))
+        true = honest[0].machine.outcome
 
         def lies(hello):
             round = timetable.latest_round(time.time()) - 1
@@ -270,8 +294,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
             async with running(coop, asleep) as woken:
                 await is_as_if_untouched(coop, woken, honest, farms)
                 thief.heard = []
-                send_to(thief, woken[0])
-                await until(lambda: "not in replica list" in woken[0].link.trouble)
+                assert "not in replica list" in await asyncio.wait_for(send_to(thief, woken[0]), PATIENCE_S)
                 assert thief.heard == []
 
 
