@@ -102,6 +102,7 @@ def test_random_faults_cost_no_round_while_a_majority_runs(tmp_path, replicas):
     assert set(run.published_rounds()) >= set(range(1, 13)) - down
 
 
+@pytest.mark.usefixtures("patient")
 def test_crashed_farms_run_no_version_whatever_their_disks_hold_and_lost_keepers_cost_one_check(tmp_path):
     fleet = generate(24, days=8, seed=2)
     sites = dict(zip(("kept", "old", "empty", "corrupt"), fleet.site_ids, strict=False))

@@ -32,6 +32,7 @@ def safe_alone_but_not_together() -> Fleet:
     )
 
 
+@pytest.mark.usefixtures("patient")
 def test_a_merge_that_is_safe_at_every_farm_but_over_the_cap_in_sum_is_refused(tmp_path):
     fleet = safe_alone_but_not_together()
     averaged = simulate(fleet, tmp_path / "a", {}, rounds=3, rule="fedavg", upload_window_s=PATIENT_S)
@@ -58,6 +59,7 @@ class Scripted(Faults, frozen=True):
 
 
 @pytest.mark.parametrize("rule", ["default", "default-mean"])
+@pytest.mark.usefixtures("patient")
 def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(rule, tmp_path):
     fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 10.0, "rule": rule}
     # With room to spare, the live sum's noise changes no grant, so the two runs can be the very same.
@@ -116,6 +118,7 @@ def test_a_farm_falls_back_after_two_rounds_with_no_outcome_and_not_sooner(tmp_p
         ("highest", False, True),
     ],
 )
+@pytest.mark.usefixtures("patient")
 def test_one_farm_stops_no_round_and_causes_no_breach(tmp_path, how, is_named, is_checked):
     fleet = generate(FARMS, 1, 8, 3)
     bad = fleet.site_ids[0]
