@@ -17,8 +17,9 @@ TESTS = Path(__file__).parent
 SEAM = TESTS / "deployment/wrong_clock"
 FOLDERS = "coordinator", "deployment", "enrolment", "farm", "hostile", "meter", "tariffs", "upgrade"
 # These set their own clocks, or run programs in places that the seam can't reach.
-EXCEPT = "test_guide.py", "test_guide_under_systemd.py", "test_lowest_versions.py", "test_wall_clock.py"
+EXCEPT = "test_guide.py", "test_guide_under_systemd.py", "test_lowest_versions.py"
 TIME_OF_DAY_S = 10 * 3600 + 60  # 10:01 UTC
+LATER_S = {"test_wall_clock.py": 540}  # It may have to wait for the end of its first quarter-hour.
 # On the first day on which the real clock can't overtake it during a run.
 START_S = (time.time() + 3 * 3600 - TIME_OF_DAY_S) // 86400 * 86400 + 86400 + TIME_OF_DAY_S
 
@@ -48,6 +49,6 @@ def _set_for(file: Path) -> None:
     _file, CLOCK.offset_s = file, 0.0
     _environment.undo()
     if file.parent in [TESTS / folder for folder in FOLDERS] and file.name not in EXCEPT:
-        CLOCK.offset_s = START_S - time.time()
+        CLOCK.offset_s = START_S + LATER_S.get(file.name, 0) - time.time()
         _environment.setenv("CLOCK_OFFSET_S", str(CLOCK.offset_s))
         _environment.setenv("PYTHONPATH", str(SEAM), prepend=os.pathsep)
