@@ -59,7 +59,7 @@ class ControlLoop:
         self._has_undated_meter = has_undated_meter  # whose readings may have been delayed unseen
         self._is_battery_tried = is_battery_tried  # by the check, which may have seen only a meter
         self._cross_check = CrossCheck()
-        self._rescale_watch = RescaleWatch()
+        self._rescale_watch = RescaleWatch(is_live=not shadow)
         self._recorder = PartRecorder()
         self._run = secrets.token_hex(8)
         self.battery = controller.machine.battery

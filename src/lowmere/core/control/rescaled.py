@@ -22,6 +22,7 @@ KILO = 1000.0
 SIZES = 4.0  # times the larger of a farm's share and its battery's kW: more than it is likely to draw
 ERROR = 0.1  # of the solar's and the battery's power, which may be measured before the inverter's losses
 KEPT_S = SOLAR_LATE_S + LAG_S  # for which sound figures can be out of step
+GLITCHES = 3  # impossible figures in KEPT_S, which a sound meter may give
 _UNIT = "is its `unit` in [driver] W where the device gives kW?"
 
 
@@ -30,17 +31,26 @@ class _Onset(NamedTuple):
 
     sample: DeviceSample
     proved_s: float = math.inf  # from when that counts as a fault
+    is_regulated: bool = (
+        False  # The solar inverter holds the meter near 0, and has taken up a battery's move.
+    )
 
 
 class RescaleWatch:
     """Give it each sample. It says which figures are false, and what the battery may do meanwhile."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_live: bool) -> None:
+        self._is_live = is_live
         self.troubles: dict[str, str] = {}  # a sentence for "meter" or "solar", of the last sample
         self.is_in_doubt = False  # whether the last sample may be false, though no fault is proved yet
         self.is_out_of_step = False  # whether demand was lately below zero, as a late figure can make it
         self._recent: deque[tuple[float, DeviceSample]] = deque()
         self._grid_kw: deque[float] = deque(maxlen=3)  # the meter's last figures, without repeats
+        self._changed_s = math.inf  # when the meter's figure last did
+        # The last whole sample, and the last with a solar figure. A gateway is silent during its update.
+        self._last: DeviceSample | None = None
+        self._last_with_solar: DeviceSample | None = None
+        self._is_often_impossible = False  # the meter's figure, of late
         self._faint_meter: _Onset | None = None
         self._faint_solar: _Onset | None = None
 
@@ -49,6 +59,8 @@ class RescaleWatch:
 
         That change moves a sound meter out of the doubt, and proves the fault of any other.
         """
+        if self._is_often_impossible:
+            return 0.0
         most_kw = PROBATION * least_step_kw(site.battery.kw)
         return min(max(wanted_kw, 0.0), most_kw) if self._faint_meter else wanted_kw
 
@@ -63,6 +75,12 @@ class RescaleWatch:
             self._watch_meter(now_s, sample, site)
             self._watch_solar(now_s, sample, site)
             self._recent.append((now_s, sample))
+            self._last = sample
+            most_kw = MOST_CONNECTIONS * max(site.connection_kw)
+            impossible = sum(abs(each.grid_kw) > most_kw for _, each in self._recent)
+            self._is_often_impossible = impossible > GLITCHES
+            # The noise of a meter that is 1,000 times too large now and then passes for a load.
+            self.is_in_doubt |= self._is_often_impossible and abs(sample.grid_kw) <= most_kw
         if trouble := self._solar_trouble(now_s, sample, site):
             self.troubles["solar"] = trouble
             sample = SampleWithoutSolar(*sample._replace(solar_kw=0.0, trouble=trouble))
@@ -73,40 +91,49 @@ class RescaleWatch:
 
     def _watch_meter(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """Under a battery that holds it near 0, only a meter's noise shows that it has shrunk."""
-        grid_kw, step_kw, last = sample.grid_kw, least_step_kw(site.battery.kw), self._last(sample)
+        grid_kw, step_kw, last = sample.grid_kw, least_step_kw(site.battery.kw), self._last or sample
         if grid_kw not in self._grid_kw:
             self._grid_kw.append(grid_kw)
+        if grid_kw != last.grid_kw or not self._recent:
+            self._changed_s = now_s
         if abs(grid_kw) > (faint_kw := _faint_kw(site)):
             self._faint_meter = None
             return
+        if not self._recent:  # In the silence, the battery has stopped.
+            last = last._replace(grid_kw=_load_kw(last) + sample.battery_kw, battery_kw=sample.battery_kw)
         is_quiet = len(self._grid_kw) == 3 and max(self._grid_kw) - min(self._grid_kw) < step_kw / KILO
+        is_held = bool(grid_kw) and now_s > self._changed_s + TRAILS_S  # A coarse meter has no noise.
         is_batterys = abs(sample.battery_kw - last.battery_kw) > abs(last.grid_kw) / 2
         has_shrunk = _has_shrunk(last.grid_kw, grid_kw, step_kw) and not is_batterys
-        if not self._faint_meter and (is_quiet or has_shrunk):
-            self._faint_meter = _Onset(last)
+        # A battery that is not commanded may hold the meter near 0 by itself, and can't be used as a test.
+        is_suspect = self._is_live and (is_quiet or (is_held and grid_kw < 0))
+        if not self._faint_meter and (is_suspect or has_shrunk):
+            first = self._recent[0][1] if self._recent else last
+            is_unmoved = all(abs(each.grid_kw) <= faint_kw for _, each in self._recent)
+            has_missed_move = is_unmoved and abs(first.battery_kw) - abs(sample.battery_kw) > step_kw
+            self._faint_meter = _Onset(first if has_missed_move else last)
+        if self._faint_meter:
+            self._faint_meter = _judged(self._faint_meter, now_s, sample, site, is_quiet or is_held)
         if onset := self._faint_meter:
-            was = onset.sample
-            moved_kw = abs(sample.battery_kw - sample.solar_kw - was.battery_kw + was.solar_kw)
-            if is_quiet and abs(was.grid_kw) > step_kw:
-                onset = onset._replace(proved_s=min(onset.proved_s, now_s))
-            elif min(moved_kw, abs(was.battery_kw) - abs(sample.battery_kw)) > max(3 * faint_kw, LEAST_KW):
-                onset = onset._replace(proved_s=min(onset.proved_s, now_s + TRAILS_S))
-            self._faint_meter = onset
-            self.is_in_doubt = abs(was.grid_kw) > step_kw or abs(sample.battery_kw) > step_kw
+            is_running = abs(sample.battery_kw) > step_kw and not onset.is_regulated
+            self.is_in_doubt = abs(onset.sample.grid_kw) > step_kw or is_running
 
     def _watch_solar(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """When the sun truly goes, the meter shows that too, if a little before or after."""
         if isinstance(sample, SampleWithoutSolar):
             return
-        last, onset = self._last(sample), self._faint_solar
+        last, onset = self._last_with_solar or sample, self._faint_solar
+        self._last_with_solar = sample
         if not onset and _has_shrunk(last.solar_kw, sample.solar_kw, least_step_kw(site.battery.kw)):
-            earliest = sorted((each for _, each in islice(self._recent, 5)), key=_load_kw)
+            earliest = sorted((each for _, each in islice(self._recent, 5)), key=_load_kw) or [last]
             onset = _Onset(earliest[len(earliest) // 2]._replace(solar_kw=last.solar_kw), now_s + LAG_S)
         if onset and now_s < onset.proved_s:
             was, half_kw = onset.sample, onset.sample.solar_kw / 2
-            most_kw = max(sample.grid_kw, *(each.grid_kw for _, each in self._recent))
+            most_kw = max([sample.grid_kw, *(each.grid_kw for _, each in self._recent)])
             is_shown = min(_load_kw(sample) - _load_kw(was), most_kw - was.grid_kw) > half_kw
             onset, self.is_in_doubt = None if is_shown else onset, self.is_in_doubt or not is_shown
+            if onset and not self._recent:  # After a silence, no figure is still to catch up.
+                onset = onset._replace(proved_s=now_s)
         self._faint_solar = onset if sample.solar_kw <= _most_kw(site) / KILO else None
 
     def _solar_trouble(self, now_s: float, sample: DeviceSample, site: Site) -> str:
@@ -136,8 +163,23 @@ class RescaleWatch:
         error_kw = step_kw + ERROR * (abs(solar_kw) + abs(sample.battery_kw))
         return explain(NEGATIVE, sample, site) if is_lasting and most_demand_kw < -error_kw else ""
 
-    def _last(self, sample: DeviceSample) -> DeviceSample:
-        return self._recent[-1][1] if self._recent else sample
+
+def _judged(onset: _Onset, now_s: float, sample: DeviceSample, site: Site, is_quiet: bool) -> _Onset | None:
+    """A doubt of the meter, after one more sample in which it reads almost 0. None if that is explained."""
+    was, least_kw = onset.sample, max(3 * _faint_kw(site), LEAST_KW)
+    battery_kw, solar_kw = sample.battery_kw - was.battery_kw, sample.solar_kw - was.solar_kw
+    if abs(was.grid_kw) > least_step_kw(site.battery.kw):
+        if now_s < onset.proved_s and matches(solar_kw - battery_kw, was.grid_kw):  # a late figure
+            return None
+        if is_quiet:
+            return onset._replace(proved_s=min(onset.proved_s, now_s))
+    elif abs(battery_kw) <= least_kw:  # Only what the sun does as the battery moves counts.
+        return onset._replace(sample=was._replace(solar_kw=sample.solar_kw))
+    elif now_s < onset.proved_s + SOLAR_LATE_S and matches(solar_kw, battery_kw):
+        return _Onset(sample, is_regulated=True)
+    if min(abs(battery_kw - solar_kw), abs(was.battery_kw) - abs(sample.battery_kw)) > least_kw:
+        return onset._replace(proved_s=min(onset.proved_s, now_s + TRAILS_S))
+    return onset
 
 
 def _has_shrunk(was_kw: float, now_kw: float, least_kw: float) -> bool:

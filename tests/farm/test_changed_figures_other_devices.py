@@ -1,0 +1,158 @@
+"""A figure's unit changes behind other devices, and sound meters that read almost 0 are not accused."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.farm import test_changed_figures
+from tests.farm.rig import NOW
+from tests.farm.test_changed_figures import DEVICES, MODES, TRIAL_KW, Farm
+from tests.open_bugs import still_open
+from tests.seeding import drawn
+
+pytestmark = pytest.mark.slow
+site = test_changed_figures.site
+
+
+class Gateway(Farm):
+    """Its meter may be noisy or coarse, and it may be silent."""
+
+    is_silent, noise_kw, digits = False, 0.0, 9
+
+    async def read(self):
+        if self.is_silent:
+            raise OSError("it is being updated")
+        sample, times = await super().read(), self.times.get("grid_kw", 1)
+        grid_kw = round(sample.grid_kw / times + self.draw.gauss(0, self.noise_kw), self.digits)
+        return sample._replace(grid_kw=times * grid_kw)
+
+    def exported_s(self):
+        return (-np.maximum(self.truth("grid_kw"), self.truth("battery_kw")) > TRIAL_KW).sum()
+
+
+@pytest.mark.parametrize("silent_s", [25, 240])
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("mode", MODES)
+@pytest.mark.parametrize("name", ["grid_kw", "solar_kw"])
+async def test_a_gateway_that_is_back_from_an_update_in_a_smaller_unit_is_shown_and_not_filed(
+    tmp_path, name, mode, device, silent_s
+):
+    await (farm := Gateway(tmp_path, mode, device, drawn(0))).start()
+    await farm.run(farm.draw.randrange(150, 400))
+    farm.is_silent = True
+    await farm.run(silent_s)
+    farm.is_silent, farm.times = False, {name: 0.001}
+    await farm.run(90)
+    farm.demand_kw = farm.stepped_kw
+    await farm.run(1803 - len(farm.rows))
+    assert all(farm.troubles[900:]) and NOW + 1 not in await farm.filed_kw()
+    assert farm.exported_s() <= farm.own_delay_s
+
+
+@pytest.mark.parametrize("mode", MODES)
+async def test_a_coarse_meter_that_becomes_too_small_is_shown_and_exports_only_briefly(tmp_path, mode):
+    """It reads 0 under a discharge in either unit, and then repeats one figure, as a sound one may."""
+    await (farm := Gateway(tmp_path, mode, "prompt", drawn(0))).start()
+    farm.digits = 0
+    await farm.run(farm.draw.randrange(150, 400))
+    farm.times = {"grid_kw": 0.001}
+    await farm.run(farm.draw.randrange(15, 90))
+    farm.demand_kw = farm.stepped_kw
+    await farm.run(1803 - len(farm.rows))
+    assert all(farm.troubles[900:]) and NOW + 1 not in await farm.filed_kw()
+    assert farm.exported_s() <= farm.own_delay_s + 12
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_the_noise_of_a_meter_that_became_too_large_starts_no_discharge(tmp_path, seed):
+    await (farm := Gateway(tmp_path, "discharging", "prompt", drawn(seed))).start()
+    farm.noise_kw = 1.0
+    await farm.run(200)
+    farm.times = {"grid_kw": 1000}
+    await farm.run(60)
+    farm.demand_kw = farm.sun_kw + 2
+    await farm.run(1500)
+    assert not farm.truth("battery_kw")[260:].any()
+
+
+@still_open("the figures from before a restart or a night are not kept")
+@pytest.mark.parametrize(
+    ("name", "after"), [("solar_kw", "night"), ("solar_kw", "restart"), ("grid_kw", "restart")]
+)
+async def test_a_figure_that_is_too_small_from_its_first_reading_is_not_filed(tmp_path, name, after):
+    await (farm := Farm(tmp_path, "idle", "prompt", 0)).start()
+    sun_kw, farm.sun_kw = farm.sun_kw, farm.sun_kw * (after != "night")
+    await farm.run(300)
+    farm.sun_kw, farm.times = sun_kw, {name: 0.001}
+    if after == "restart":
+        await farm.start()
+    await farm.run(1503)
+    assert (await farm.filed_kw()).get(NOW + 1, farm.demand_kw) == pytest.approx(farm.demand_kw, abs=1)
+
+
+@still_open("it reads as a smaller load that exports, until the battery next moves")
+async def test_a_meter_that_is_reversed_under_an_idle_battery_and_enough_sun_is_not_filed(tmp_path):
+    await (farm := Gateway(tmp_path, "exporting sun", "prompt", 0)).start()
+    farm.demand_kw = farm.sun_kw - 2
+    await farm.run(300)
+    farm.times = {"grid_kw": -1}
+    await farm.run(60)
+    farm.demand_kw = farm.sun_kw + 25
+    await farm.run(1443)
+    assert (await farm.filed_kw()).get(NOW + 1, farm.demand_kw) == pytest.approx(farm.demand_kw, abs=1)
+
+
+@still_open("until the fault is proved, the battery's own charging passes for a load that comes and goes")
+async def test_a_late_battery_whose_figure_shrinks_keeps_the_farms_ceiling(tmp_path, monkeypatch):
+    monkeypatch.setattr(test_changed_figures, "drawn", lambda _: 4000)
+    check = test_changed_figures.test_a_changed_figure_breaks_no_limit_files_no_false_load_and_is_shown
+    await check(tmp_path, "battery_kw", 0.001, "charging", "late battery")
+
+
+class SelfRegulating(Farm):
+    """Its inverter holds the meter within a few watts of 0, under a load that drifts and switches."""
+
+    async def run(self, seconds):
+        for _ in range(seconds):
+            self.demand_kw += self.draw.gauss(0, 0.1)
+            if self.draw.random() < 0.005 or not 12 < self.demand_kw < 40:
+                self.demand_kw = self.draw.uniform(12, 40)
+            self.regulate()
+            grid_kw = self.demand_kw - self.sun_kw + self.battery_kw + self.draw.gauss(0, 0.01)
+            figures = {"grid_kw": grid_kw, "solar_kw": self.sun_kw, "battery_kw": self.battery_kw}
+            self.rows.append(figures | {"stored_kwh": self.stored_kwh, "demand_kw": self.demand_kw})
+            if self.time_s % 3 == 0:
+                await self.program.loop.turn()
+            self.troubles.append(self.program.loop.troubles)
+            self.time_s += 1
+
+    async def is_unaccused_and_filed(self):
+        await self.run(2703)
+        assert not next(filter(None, self.troubles), None)
+        true_kw = self.truth("demand_kw")[:2700].reshape(3, -1).mean(1)
+        assert list((await self.filed_kw()).values()) == pytest.approx(true_kw, abs=4)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("device", ["prompt", "late figures"])
+async def test_in_shadow_mode_a_battery_that_holds_the_meter_at_0_is_not_accused(tmp_path, device, seed):
+    class OwnProgramme(SelfRegulating):
+        def regulate(self):
+            self.battery_kw = self.sun_kw - self.demand_kw
+
+    farm = OwnProgramme(tmp_path, "discharging", device, drawn(seed))
+    farm.config = replace(farm.config, shadow=True)
+    await farm.start()
+    await farm.is_unaccused_and_filed()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("mode", ["charging", "idle"])
+async def test_a_solar_inverter_that_holds_the_meter_at_0_is_not_accused(tmp_path, mode, seed):
+    class ZeroExport(SelfRegulating):
+        def regulate(self):
+            self.battery_kw = self._queue[-1][1] if self._queue else 0.0
+            self.sun_kw = max(self.demand_kw + self.battery_kw, 0)
+
+    await (farm := ZeroExport(tmp_path, mode, "prompt", drawn(seed))).start()
+    await farm.is_unaccused_and_filed()
