@@ -109,6 +109,17 @@ async def test_a_late_battery_whose_figure_shrinks_keeps_the_farms_ceiling(tmp_p
     await check(tmp_path, "battery_kw", 0.001, "charging", "late battery")
 
 
+@still_open("it is over 4 kW out, probably since time in doubt is left out of the mean")
+async def test_a_sound_farm_with_a_late_battery_and_a_switching_load_files_its_true_mean(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(test_changed_figures, "drawn", lambda _: 5000)
+    check = (
+        test_changed_figures.test_a_sound_farm_under_clouds_and_switching_loads_is_not_accused_and_is_filed
+    )
+    await check(tmp_path, "storing sun", "late battery", 0)
+
+
 class SelfRegulating(Farm):
     """Its inverter holds the meter within a few watts of 0, under a load that drifts and switches."""
 

@@ -18,4 +18,5 @@ Date: 2027-01-10. Area: farm. Test: `tests/farm/test_changed_figures_other_devic
 **Cost.** Behind a solar inverter that holds the meter within a few watts of 0, the battery charges at a tenth of its power until the meter next reads more.
 
 **What is left,** each with a test that is marked as open: a figure that is too small from its first reading after a restart, or solar after a night; a reversed meter under
-an idle battery and enough sun; and a battery 30 s late whose power figure shrinks while it charges. A load or sun that changes by over a quarter during the silence is missed, as after a restart.
+an idle battery and enough sun; a late battery whose power figure shrinks while it charges; and a sound farm with a battery 30 s late, whose filed mean is over 4 kW out.
+The last two are the four failures of draws 4 and 5, which this change leaves as they were. The new tests pass on both draws. A load or sun that changes by over a quarter during the silence is missed, as after a restart.
