@@ -137,6 +137,18 @@ async def test_rounds_that_were_never_run_are_not_refusals(scene):
     )
 
 
+async def test_a_silent_replica_is_an_alarm_while_the_others_compare_their_copies(scene, monkeypatch):
+    async def survey(*_):
+        return {name: Status(name, "", "voting", copy_doubt="comparing") for name in "ab"}
+
+    monkeypatch.setattr(SupervisorClient, "survey", survey)
+    peers = [SimpleNamespace(name=name) for name in "abc"]
+    monkeypatch.setattr("lowmere.replica.monitoring.monitor.current_peers", lambda _: peers)
+    health = await scene.monitor.health()
+    assert [each.kind for each in health.alarms] == ["restore_unfinished", "replica_not_voting"]
+    assert health.problems[1].startswith("c: No answer") and not health.running
+
+
 async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
     for round in 2, 3, 4, 5:
         await scene.decide(round)

@@ -136,9 +136,14 @@ def copy_alarms(replicas: Iterable[ReplicaHealth], notes: dict[str, CopyNote]) -
         yield Alarm(AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: it can't write its outside copy. See its log.")
 
 
+def not_voting(replica: ReplicaHealth) -> Alarm:
+    """The alarm for a replica that is not voting."""
+    return Alarm(AlarmKind.REPLICA_NOT_VOTING, f"{replica.name}: {replica.sentence}")
+
+
 def _replica_faults(replica: ReplicaHealth) -> Iterator[Alarm]:
     if replica.state != "voting":
-        yield Alarm(AlarmKind.REPLICA_NOT_VOTING, f"{replica.name}: {replica.sentence}")
+        yield not_voting(replica)
     elif replica.is_full:
         yield Alarm(AlarmKind.STORE_FULL, f"{replica.name}: {replica.sentence}")
         return

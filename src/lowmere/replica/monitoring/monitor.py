@@ -19,6 +19,7 @@ from lowmere.replica.monitoring.diagnosis import (
     UNCOMPARED,
     copy_alarms,
     find_alarms,
+    not_voting,
     with_alarms,
 )
 from lowmere.replica.monitoring.each_feeder import by_feeder
@@ -190,7 +191,9 @@ class Monitor:
 
     def _while_restoring(self, replicas: Sequence[ReplicaHealth], alarm: Alarm) -> Health:
         health = Health(False, True, self._member.name, self._clock.now_s(), tuple(replicas))
-        return with_alarms(health, [alarm])
+        return with_alarms(
+            health, [alarm, *(not_voting(each) for each in replicas if each.state != "voting")]
+        )
 
     def _client(self, url: str) -> Client:
         if url not in self._clients:
