@@ -274,6 +274,10 @@ class FeederController:
         worst = self._sums.worst_draw(slot_at(now_s))
         if self.is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
             worst = worst._replace(surge_kw=worst.lasting_kw)
+            # The bound on load that nothing saw is the farms' worst day with the design rise. A fallback
+            # allowance is given only where that fits under the cap.
+            if self._recall.have_two_answered and self._allowance_kw[slot_at(now_s)] > 0:
+                return 0.0
         return worst.excess_kw_s(unmeasured_s, cap_kw)
 
     def _cap_to_keep_kw(self, now_s: float) -> float:

@@ -96,6 +96,11 @@ class Recall:
         """The time in this interval that had no reading, and that no meter has accounted for since."""
         return self.gaps.as_of(now_s) if self.gaps else 0.0
 
+    @property
+    def have_two_answered(self) -> bool:
+        """Whether two meters have given all that they have, so that nothing saw the time that is left."""
+        return len(self._answers) > 1
+
     def ask(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds this meter is to give its mean; 0 if it need not, or has been asked."""
         if self.metered_since_s is None or now_s // INTERVAL_S != self._interval or meter_id in self._asked:
@@ -105,16 +110,12 @@ class Recall:
         return self._asked_s
 
     def answer(self, meter_id: str, covered_s: float, kw: float) -> None:
-        """Take the mean of a meter that was asked.
-
-        Time that two meters both lack was seen by nothing. The hourly check covers such load, so that time
-        holds no charging back.
-        """
+        """Take the mean of a meter that was asked."""
         if meter_id not in self._asked:
             return
         self._answers.setdefault(meter_id, (covered_s, kw))
         if self.gaps:  # A meter's first reading of that time comes up to one step after its start.
-            lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0) * (len(self._answers) < 2)
+            lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0)
             self.gaps = self.gaps._replace(unmeasured_s=min(self.gaps.unmeasured_s, lacking_s))
 
     def intervals(self, cap_kw: float, side: int) -> Intervals:
