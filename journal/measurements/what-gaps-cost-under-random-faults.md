@@ -19,3 +19,6 @@ The draws differ by more than that, and one misses 5% with no gaps counted. So n
 
 **A pause in discharge.** `test_slow_batteries.py` expects a 55 s battery to get from 40.5 to under 40.3 kWh. It ends at 40.305 in two draws of twelve, and at 40.18 to 40.24 in the others.
 In the one that was traced, the load rose under a discharge, so the farm's cross-check stopped the battery for 69 s to test the meter's sign. The backup was kept. That test is unchanged too.
+
+**An overload that two checking meters confirm.** `test_checking_meters.py` allows 60 s over 106% of the cap, under a load of 130%. Ten draws gave 42 s eight times, 60 s once and 62 s once. The highest mean was 97.9%.
+That limit holds for the test's own draw, and is not a bound.

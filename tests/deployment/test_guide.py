@@ -2,7 +2,8 @@
 
 It starts at the height of milking, when the feeder has least room. Later every machine's clock is put forward
 together, to a quiet hour, which also ends a quarter-hour for the month's proof. To the owner that is an
-outage, which ends in the middle of another quarter-hour.
+outage, which ends in the middle of another quarter-hour. A second, short jump skips the wait for that one's
+end. tests/schedules/whole/test_outages.py waits it out on simulated time, from other minutes too.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ import re
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 from pathlib import Path
@@ -34,10 +36,11 @@ from tests.devices.sunspec import SunSpecFarm
 from tests.openadr.vtn import event, running_vtn
 from tests.tariffs.entsoe import server as entsoe
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]
+pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1200 + INTERVAL_S)]  # See `after_any_gap`.
 
 FARM_TOML = "/var/lib/lowmere-farm/farm.toml"
 AT_EACH_FARM = "6. At each farm"
+OUTAGE_ENDS_S = 420  # into a quarter-hour
 CAP_KW, DEVICES_LOAD_KW = 900, 20
 RESERVED_KW = 250 + 0.03 * CAP_KW  # the guard, which is the largest connection, and losses
 EUR_PER_MWH = [*range(0, 70, 10), *[300] * 17]  # by hour from the start, so that it pays to charge at once
@@ -75,6 +78,12 @@ class Deployment:
         self.ahead_s = seconds
         (self.folder / "next").write_text(str(seconds))
         (self.folder / "next").replace(self.folder / "ahead")
+
+    def skip_to(self, into_s: int) -> None:
+        """Put the clocks to so long after this quarter-hour's start, unless they are past that."""
+        skipped_s = into_s - (int(time.time()) + self.ahead_s) % INTERVAL_S
+        self.put_clocks_forward(self.ahead_s + max(skipped_s, 0))
+        eventually(lambda: self.engineer.run("lowmere confirm-clock").returncode == 0)
 
     def start_replicas(self) -> None:
         engineer = self.engineer
@@ -176,6 +185,20 @@ class Deployment:
         """By each of the three real drivers."""
         return self.register_kw, self.mqtt.battery_kw, self.home_assistant.setpoint_kw
 
+    def charges(self) -> bool:
+        return min(self.modbus.battery_kw, *self.charging_kw) > 0
+
+    def unmeasured_s(self) -> int:
+        """The time for which `status` says that charging waits; 0 if it gives no such reason."""
+        said = self.engineer.run("lowmere status").stdout
+        found = re.search(r"charging waits: (\d+) s of this quarter-hour were not measured", said)
+        return int(found[1]) if found else 0
+
+    def after_any_gap(self, condition: Callable[[], bool]) -> None:
+        """A takeover or a stall can leave a gap in the live sum. Only that excuses a quarter-hour's wait."""
+        eventually(lambda: condition() or self.unmeasured_s())
+        eventually(condition, within_s=-(time.time() + self.ahead_s) % INTERVAL_S + 120)
+
     def uses_the_room(self) -> bool:
         """Whether each of those takes 90% of a ninth of what the cap leaves, after reserves and load."""
         now = trial.stamp(int((time.time() + self.ahead_s) // INTERVAL_S))
@@ -183,8 +206,7 @@ class Deployment:
         return min(self.charging_kw) > 0.9 * (CAP_KW - RESERVED_KW - 6 * traced_kw - 3 * DEVICES_LOAD_KW) / 9
 
 
-@pytest.mark.parametrize("lands_at_s", [60, 420], ids="{} s into a quarter-hour".format)
-def test_the_deployment_guide(tmp_path, capfd, lands_at_s):
+def test_the_deployment_guide(tmp_path, capfd):
     with contextlib.ExitStack() as stack:
         coop = Deployment(tmp_path, stack)
         coop.start_replicas()
@@ -197,7 +219,7 @@ def test_the_deployment_guide(tmp_path, capfd, lands_at_s):
         first_month = this_month()
         the_network_operators_cap_is_obeyed(coop)
         the_setpoint_follows_the_cap(coop)
-        the_caps_are_proved_hours_later(coop, first_month, lands_at_s)
+        the_caps_are_proved_hours_later(coop, first_month)
         charging_resumes_by_the_end_of_the_quarter_hour(coop)
         coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
@@ -227,7 +249,7 @@ def this_month() -> str:
 
 
 def the_network_operators_cap_is_obeyed(coop: Deployment) -> None:
-    eventually(coop.uses_the_room)
+    coop.after_any_gap(coop.uses_the_room)
     eventually(lambda: coop.measured("draw_kw") > 500)
     coop.vtn.send(event("storm", [500], resources=["FDR-0417"]))
     eventually(lambda: ("storm", 0, "optIn") in coop.vtn.answers)
@@ -236,18 +258,17 @@ def the_network_operators_cap_is_obeyed(coop: Deployment) -> None:
     eventually(lambda: max(coop.charging_kw) < 10)  # The load and the guard alone fill it.
     eventually(lambda: coop.measured("cap_kw") == 500 and coop.measured("draw_kw") < 500)
     coop.vtn.cancel("storm")
-    eventually(coop.uses_the_room)
+    coop.after_any_gap(coop.uses_the_room)
 
 
-def the_caps_are_proved_hours_later(coop: Deployment, first_month: str, lands_at_s: int) -> None:
+def the_caps_are_proved_hours_later(coop: Deployment, first_month: str) -> None:
     """Farms come back from the clocks' jump at different moments, so their grants may then be unequal."""
     _, prove = commands("8. Watch it", 2)
     load_alone_kw = 6 * trial.demand_kw(0) + 3 * DEVICES_LOAD_KW
     eventually(lambda: coop.measured("mean_kw") > 1.25 * load_alone_kw, within_s=600)
     months = {first_month, this_month()}
-    coop.put_clocks_forward(4 * 3600 - int(time.time()) % INTERVAL_S + lands_at_s)
-    eventually(lambda: coop.engineer.run("lowmere confirm-clock").returncode == 0)
-    eventually(lambda: "of this quarter-hour were not measured" in coop.engineer.run("lowmere status").stdout)
+    coop.skip_to(4 * 3600 + OUTAGE_ENDS_S)
+    eventually(lambda: coop.unmeasured_s() >= OUTAGE_ENDS_S)
 
     def is_proved() -> bool:
         rows, key = [], msgspec.toml.decode((coop.engineer.home / "coop/operator.toml").read_bytes())
@@ -265,21 +286,23 @@ def the_caps_are_proved_hours_later(coop: Deployment, first_month: str, lands_at
 
 
 def charging_resumes_by_the_end_of_the_quarter_hour(coop: Deployment) -> None:
-    """Until then, room is kept free for the outage, and for any change of owner since."""
-    left_s = -(time.time() + coop.ahead_s) % INTERVAL_S
-    eventually(lambda: min(coop.modbus.battery_kw, *coop.charging_kw) > 0, within_s=left_s + 120)
+    """Until then, room is kept free for the outage."""
+    coop.skip_to(INTERVAL_S - 30)
+    eventually(lambda: (time.time() + coop.ahead_s) % INTERVAL_S < INTERVAL_S - 30)
+    eventually(lambda: coop.unmeasured_s() < OUTAGE_ENDS_S / 2)
+    coop.after_any_gap(coop.charges)
 
 
 def the_setpoint_follows_the_cap(coop: Deployment) -> None:
     """Lifting a cap frees the batteries with the next outcome, even while the version is held."""
-    eventually(coop.uses_the_room)
+    coop.after_any_gap(coop.uses_the_room)
     coop.ask("caps add north 500")
     coop.next_round(outcome="published", cap_kw=500)
     eventually(lambda: max(coop.charging_kw) < 36)  # a ninth of 500 kW, less the load
     coop.ask("pause")
     coop.ask(f"caps cancel north {coop.ask('caps list north')[0]['id']}")
     held = coop.next_round(outcome="refused", cap_kw=900)
-    eventually(coop.uses_the_room)
+    coop.after_any_gap(coop.uses_the_room)
     assert coop.live("ash")["version"] == held["version"]
 
     coop.ask("resume")
@@ -307,7 +330,7 @@ def a_revoked_farm_is_shut_out_and_a_backup_restored(coop: Deployment) -> None:
 
 
 def a_dead_controller_leaves_no_battery_charging(coop: Deployment) -> None:
-    charging_resumes_by_the_end_of_the_quarter_hour(coop)
+    coop.after_any_gap(coop.charges)
     for name in "ash", "croft", "dale":
         coop.running[name].send_signal(signal.SIGKILL)
     eventually(lambda: coop.modbus.battery_kw == coop.mqtt.battery_kw == coop.home_assistant.setpoint_kw == 0)
