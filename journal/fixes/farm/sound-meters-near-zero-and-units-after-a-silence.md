@@ -20,3 +20,6 @@ Date: 2027-01-10. Area: farm. Test: `tests/farm/test_changed_figures_other_devic
 **What is left,** each with a test that is marked as open: a figure that is too small from its first reading after a restart, or solar after a night; a reversed meter under
 an idle battery and enough sun; a late battery whose power figure shrinks while it charges; and a sound farm with a battery 30 s late, whose filed mean is over 4 kW out.
 The last two are the four failures of draws 4 and 5, which this change leaves as they were. The new tests pass on both draws. A load or sun that changes by over a quarter during the silence is missed, as after a restart.
+
+**Afterwards.** The same 480 cases on a new seed had 5 failures. In four, a grid figure that became too small let the battery export for 14 to 16 s, where its delay is 7: three behind
+a meter in whole kW, and one with a battery figure that reads 6% low. In one, a sound meter in whole kW was briefly called stuck. The last two have no test.
