@@ -22,6 +22,6 @@ says nothing of it, so it counts until it says `idles_after_timeout`. MQTT, Home
 its timeout, the pass records that, and it counts too.
 
 **Cost.** Each such farm takes its battery's power from the fallback allowance's room, and from the live loop's while it is absent. Awards go by the mean, and are unchanged.
-The scorecard's fleets have no such battery, so the saving lost was not measured.
+The study fleets have no such battery, so the saving lost was not measured.
 
 **What is left.** A reserve makes others yield. If the programmes alone, with the load, are over the cap, nothing does. The check can't see a programme that is idle at the time.

@@ -3,6 +3,7 @@
 Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [One false quarter-hour on every meter refused a week of rounds](a-peak-that-no-feeder-carries.md)
+- 2027-01-10: [`lowmere verify` accused a farm that had lost its disk](verify-after-a-lost-disk.md)
 - 2027-01-09: [A cut-off farm ignored a cap that had been over a day away](a-cap-over-a-day-away.md)
 - 2027-01-09: [A cheating owner could read a farm's draw at once](a-cheating-owner-reads-more-slowly.md)
 - 2027-01-09: [The cover for an absence counted as measured load](a-cover-that-counted-as-load.md)
