@@ -13,7 +13,16 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_handover.py`.
 
 The second and third rows are worked out, and the others were run. A declared peak is a quarter-hour's mean, so it bounds a long gap and says nothing of a short surge. With meters only the absent farms' bound applies, and only to time that no meter can account for.
 
-**Two meters that were both down.** At first that time counted at the bound too. On the real programs, 90 s without either meter then held a sound feeder at 87% of its cap for the rest of the quarter-hour. But load that nothing could see is what the hourly check covers, by the farms' summed worst day. The first fix ended the hold whenever two meters had answered for the gap, even with nothing. An independent reader showed that this was too wide: where the worst day does not fit, a quarter-hour then ended at up to 117%. So the hold is waived only where there is a fallback allowance, which shows that it fits. It still counts where a meter may have seen the load and can't say, as one that posts.
+**Two meters whose programs were both down.** Three rules were tried on the real programs, with 90 s of that on a sound feeder.
+
+| that time counts | the cap's use afterwards | in a model, with load at 140% of the cap meanwhile |
+|---|---|---|
+| at the farms' declared peaks | 87% | held |
+| as the cap where there is a fallback allowance, which shows that the worst day fits; otherwise at those peaks | 87%, since a low firm cap closes the allowance for another reason | held |
+| as the cap, as in 0.6.0 (chosen) | 93% | means of 101, 109 and 117%, for gaps of 60, 240 and 420 s |
+
+The last column is from an independent reading of the change. Two meters that fail at once are outside the fault model, so the third rule stands, and the limits state it. The verdict stays `may_be_over` for that quarter-hour.
+The right bound is the farms' summed worst day with the design rise, which the live loop does not have yet. A gap still counts where a meter may have seen the load and can't say, as one that posts.
 
 **Cost.** With no meters, each second of a takeover beyond the first ten costs up to a second of the whole cap in charging. On a congested feeder, gaps of 60 s and 30 s cost 4.3% of three hours' charging against a study with no gap. A cluster test allowed 2%, so it now gives its study the same gaps, and keeps that limit.
 

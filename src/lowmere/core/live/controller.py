@@ -274,9 +274,7 @@ class FeederController:
         worst = self._sums.worst_draw(slot_at(now_s))
         if self.is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
             worst = worst._replace(surge_kw=worst.lasting_kw)
-            # The bound on load that nothing saw is the farms' worst day with the design rise. A fallback
-            # allowance is given only where that fits under the cap.
-            if self._recall.have_two_answered and self._allowance_kw[slot_at(now_s)] > 0:
+            if self._recall.have_two_answered:  # Both were down at once: limit L3 in docs/limits.md.
                 return 0.0
         return worst.excess_kw_s(unmeasured_s, cap_kw)
 
