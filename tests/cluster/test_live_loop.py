@@ -130,7 +130,12 @@ def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, m
     signalled, held_back = (column(run, "signal", name) for name in ("signalled", "held_back"))
     assert (held_back[:4] > 0.5).all(), "both the paused owner and the next had to hold batteries back"
     assert (np.delete(signalled, [1, 5]) > 0.9).all()
-    assert feeder_battery_kw(run).sum() == pytest.approx(feeder_battery_kw(studied).sum(), rel=0.02)
+    charged_kw, studied_kw = feeder_battery_kw(run), feeder_battery_kw(studied)
+    assert charged_kw.sum() <= 1.02 * studied_kw.sum()
+    # What a takeover's own quarter-hour loses depends on how soon farms are back, and so on the machine.
+    # tests/schedules/whole/test_takeover_cost.py bounds that on simulated time.
+    others = np.delete(np.arange(len(charged_kw)), [1, 5])
+    assert np.abs(charged_kw - studied_kw)[others].sum() <= 0.02 * studied_kw[others].sum()
 
 
 @pytest.mark.parametrize(("do", "meters"), [("kill", 0), ("pause", 2), ("isolate", 0), ("isolate", 2)])
