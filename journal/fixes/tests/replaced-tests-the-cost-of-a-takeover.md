@@ -21,3 +21,6 @@ Date: 2027-01-10. Area: tests. Test: `tests/schedules/whole/test_takeover_cost.p
 On whole nodes a takeover lost 1.2% of its quarter-hour's charging. With a planted bug that counts each gap as 60 s longer, it lost 14.5%, and both cases failed. The old test was not run with that bug.
 
 **Looser.** Nothing now bounds the loss in a takeover's own quarter-hour on real sockets, or with two meters.
+The whole-node test does not reproduce that loss. In the real run that first failed, those two quarter-hours were 15 and 17% under their study's, which is past the new 12%.
+
+**Stricter.** Differences in the other ten quarter-hours no longer cancel, and their 2% is of those ten alone.
