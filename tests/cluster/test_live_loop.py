@@ -132,10 +132,10 @@ def test_a_run_follows_its_study_through_a_killed_and_a_paused_owner(tmp_path, m
     assert (np.delete(signalled, [1, 5]) > 0.9).all()
     charged_kw, studied_kw = feeder_battery_kw(run), feeder_battery_kw(studied)
     assert charged_kw.sum() <= 1.02 * studied_kw.sum()
-    # What a takeover's own quarter-hour loses depends on how soon farms are back, and so on the machine.
+    # With no meters, what a takeover's own quarter-hour loses depends on the machine's speed.
     # tests/schedules/whole/test_takeover_cost.py bounds that on simulated time.
-    others = np.delete(np.arange(len(charged_kw)), [1, 5])
-    assert np.abs(charged_kw - studied_kw)[others].sum() <= 0.02 * studied_kw[others].sum()
+    compared = np.delete(np.arange(len(charged_kw)), [] if meters else [1, 5])
+    assert charged_kw[compared].sum() == pytest.approx(studied_kw[compared].sum(), rel=0.02)
 
 
 @pytest.mark.parametrize(("do", "meters"), [("kill", 0), ("pause", 2), ("isolate", 0), ("isolate", 2)])

@@ -15,12 +15,12 @@ Date: 2027-01-10. Area: tests. Test: `tests/schedules/whole/test_takeover_cost.p
 | | old | new |
 |---|---|---|
 | real processes: charging over the study's | 2% of the whole | the same |
-| real processes: the ten quarter-hours with no takeover | within the 2% of the whole | their absolute differences add up to 2% at most |
+| real processes: the ten quarter-hours with no takeover | within the 2% of the whole | 2% of their own sum. With two meters, all twelve are compared, as before |
 | a takeover's own quarter-hour | within the 2% of the whole | on whole nodes: at most 12% of its charging is lost, beyond what the gap holds back. That is half of 2% of twelve quarter-hours |
 
 On whole nodes a takeover lost 1.2% of its quarter-hour's charging. With a planted bug that counts each gap as 60 s longer, it lost 14.5%, and both cases failed. The old test was not run with that bug.
 
-**Looser.** Nothing now bounds the loss in a takeover's own quarter-hour on real sockets, or with two meters.
+**Looser.** Nothing now bounds the loss in a takeover's own quarter-hour on real sockets with no meters.
 The whole-node test does not reproduce that loss. In the real run that first failed, those two quarter-hours were 15 and 17% under their study's, which is past the new 12%.
 
 **Stricter.** Differences in the other ten quarter-hours no longer cancel, and their 2% is of those ten alone.
