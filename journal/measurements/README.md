@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [Leaving other farms out does not hide one that is missing](hiding-a-farm-that-is-missing-alone.md)
 - 2027-01-10: [The largest step in load that is always held](the-largest-step-that-is-held.md)
+- 2027-01-10: [The saving after the plainer rules](the-saving-after-the-plainer-rules.md)
 - 2027-01-10: [What gaps in the live sum cost under random faults](what-gaps-cost-under-random-faults.md)
 - 2027-01-09: [Cluster tests that moved to the simulator, and tests made strict again](replaced-tests-simulator.md)
 - 2027-01-08: [A second independent reader](a-second-independent-reader.md)

@@ -22,5 +22,3 @@ On whole nodes a takeover lost 1.2% of its quarter-hour's charging. With a plant
 
 **Looser.** Nothing now bounds the loss in a takeover's own quarter-hour on real sockets with no meters.
 The whole-node test does not reproduce that loss. In the real run that first failed, those two quarter-hours were 15 and 17% under their study's, which is past the new 12%.
-
-**Stricter.** Differences in the other ten quarter-hours no longer cancel, and their 2% is of those ten alone.
