@@ -10,6 +10,7 @@ from pytest import approx
 from lowmere.errors import UserError
 from lowmere.farm.meter_files.means import read_meter_file
 from lowmere.farm.meter_files.rows import ImportOptions
+from tests.open_bugs import still_open
 
 START = datetime(2024, 5, 6, tzinfo=UTC)
 FIRST = int(START.timestamp()) // 900
@@ -216,3 +217,11 @@ def test_a_first_row_that_holds_what_was_used_before_the_file_is_left_out(tmp_pa
     farm = Farm(seed)
     found = farm.read(tmp_path, LAYOUTS[layout](farm, [200, *farm.kw[1:]]))
     assert {n: kw for n, (kw, _) in found.items()} == approx(dict(enumerate(farm.kw[1:], 1)), abs=0.01)
+
+
+@still_open("a total that is no more than the farm draws at that time reads just like a true figure")
+def test_a_total_that_is_an_ordinary_figure_for_its_time_of_day_is_left_out(tmp_path):
+    farm = Farm(0)
+    row = farm.row_at(6)  # Milking starts, and the row before it is missing.
+    found = farm.read(tmp_path, farm.columns(Usage=caught_up(farm.kw, range(row - 1, row), MISSING)))
+    assert row not in found

@@ -1,5 +1,6 @@
 """Whatever is guessed from a meter file's English headings can also be stated, and a refusal says how."""
 
+import re
 from datetime import timedelta
 
 import pytest
@@ -76,23 +77,29 @@ def test_a_column_that_says_end_in_another_language_dates_rows_by_their_end(load
 
 @pytest.mark.parametrize("name", ["Beginn", "Data do consumo", "Kalenderdatum", "Time converted to local"])
 def test_any_other_dates_them_by_their_start(load, name):  # noqa: F811
-    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
-    assert is_right(load)
+    load("\n".join(lines("{0};{2}", 96)), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load, 96)
 
 
 @pytest.mark.parametrize("name", ["Datum von bis", "Date (final)", "Datum (alle)", "Time set to CET"])
 def test_a_word_for_end_that_means_something_else_leaves_rows_dated_by_their_start(load, name):  # noqa: F811
-    load("\n".join(lines("{0};{2}")), "--time-column", name, header=f"{name};demand_kw")
-    assert is_right(load)
+    load("\n".join(lines("{0};{2}", 96)), "--time-column", name, header=f"{name};demand_kw")
+    assert is_right(load, 96)
 
 
 @pytest.mark.parametrize("name", ["Deireadh", "Λήξη", "Interval close time", "Time (finish)"])
-def test_an_unknown_word_that_may_mean_end_is_named_unless_the_stamp_is_given(load, name):  # noqa: F811
-    text, header = "\n".join(lines("{1};{2}")), f"{name};demand_kw"
-    load(text, "--time-column", name, header=header)
-    assert f"the times in {name} were read as each row's start" in load.warnings
-    load(text, "--time-column", name, "--stamp", "end", "--replace", header=header)
-    assert not load.warnings
+@pytest.mark.parametrize("first", [0, 5])
+def test_an_unknown_word_that_may_mean_end_is_refused_until_the_stamp_is_given(load, name, first):  # noqa: F811
+    text, header = "\n".join(lines("{1};{2}")[first:]), f"{name};demand_kw"
+    with pytest.raises(UserError, match=f"the name {re.escape(name)} .* give --stamp end"):
+        load(text, "--time-column", name, header=header)
+    load(text, "--time-column", name, "--stamp", "end", header=header)
+    assert load.demand_kw() == dict(list(enumerate(KW))[first:90]) and not load.warnings
+
+
+def test_whole_days_from_midnight_are_dated_by_their_start_under_any_name(load):  # noqa: F811
+    load("\n".join(lines("{0};{2}", 96)), "--time-column", "Tráth", header="Tráth;demand_kw")
+    assert is_right(load, 96) and not load.warnings
 
 
 @pytest.mark.parametrize("name", ["time", "Date/Time (UTC+00:00)", "Timestamp (dd/mm/yyyy hh:mm)", "Beginn"])

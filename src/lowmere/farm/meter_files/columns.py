@@ -77,7 +77,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         (units[main[0]], units[(solar or main)[0]]), bool(solar), bool(at_end), stated_zone or given_zone
     )
     rows.is_stamp_assumed = at_end is None
-    rows.assumptions += _doubt_start([names[each] for each in times]) if at_end is None else []
+    rows.unclear_times = [names[each] for each in times if not is_plain_time(names[each])]
     ends = [] if at_end else end_columns(table.header, first, times)
     unread = [column for column, name in enumerate(names) if column not in {*times, *ends, *units}]
     rows.ignored = [names[column] for column in unread if names[column].strip()]
@@ -185,16 +185,6 @@ def _with_units(header: list[str], first: list[str]) -> tuple[list[str], bool]:
     if first and is_row_of_units(first):
         return [f"{name} {cell}" for name, cell in zip(header, first, strict=True)], True
     return header, False
-
-
-def _doubt_start(names: list[str]) -> list[str]:
-    """A warning, if a column of times that is read as the start has a word that may mean the end."""
-    if not (unknown := [name for name in names if not is_plain_time(name)]):
-        return []
-    return [
-        f"the times in {listed(unknown)} were read as each row's start. If that name means the end, every "
-        "figure is one row late: give --stamp end."
-    ]
 
 
 def _is_stamped_at_end(

@@ -65,10 +65,9 @@ def read_meter_file(
         for name, values, _ in columns:
             _refuse_running_total(name, series.times_s[~np.isnan(values)], values[~np.isnan(values)])
         step_s = float(np.nanmedian(lengths_s))
-        if rows.is_stamp_assumed and rows.runs_from_a_step_after_midnight_to_midnight(step_s):
+        if rows.is_stamp_assumed and (why := rows.reason_to_doubt_start(step_s)):
             raise BadMeterFile(
-                "its times run from just after midnight to midnight, so each may be its row's end; "
-                "give --stamp end, or --stamp start"
+                f"{why}, so each time may be its row's end; give --stamp end, or --stamp start"
             )
         starts_s = series.times_s - np.nan_to_num(lengths_s) * rows.stamped_at_end
         if not options.insist:

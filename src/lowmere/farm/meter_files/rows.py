@@ -82,6 +82,7 @@ class MeterRows:
         self.units, self.has_solar, self.stamped_at_end, self._zone = units, has_solar, stamped_at_end, zone
         self.values = array("d")  # for each row: its number, first and last Unix time, demand and solar
         self.is_stamp_assumed = False  # Nothing says which end of a row its time is.
+        self.unclear_times: list[str] = []  # names of columns of times, with a word that may mean "end"
         self._clocks_s = array("d")  # each row's time of day, as it is written
         self.doubt = ""  # why the file may be misread, unless the user insists
         self.ignored: list[str] = []  # the names of the columns that were not read
@@ -98,11 +99,18 @@ class MeterRows:
             if demand > 0 or solar > 0:
                 raise
 
-    def runs_from_a_step_after_midnight_to_midnight(self, step_s: float) -> bool:
-        """Whether its rows are whole days only if each is dated by its end."""
+    def reason_to_doubt_start(self, step_s: float) -> str:
+        """Why each row's time may be its end; empty if nothing suggests that.
+
+        A file of whole days shows which end it is, whatever its columns are called.
+        """
         times_s = self.values[1::5]
         first_s, last_s = (self._clocks_s[times_s.index(end(times_s))] for end in (min, max))
-        return (first_s, last_s) == (step_s, 0)
+        if (first_s, last_s) == (step_s, 0):
+            return "its times run from just after midnight to midnight"
+        if self.unclear_times and (first_s, last_s + step_s) != (0, 24 * HOUR_S):
+            return f"the name {self.unclear_times[0][:80]} has a word that is not known"
+        return ""
 
     def note_flow(self, kind: str, number: int, figure: float, column: int = 0) -> None:
         """Notes a row's figure, or NaN, for one of the flows that its demand and solar are worked out from.
