@@ -11,7 +11,7 @@ from lowmere.core.live.record import DrawRecord, Handover
 from lowmere.core.live.regulator import Owed
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import decode
-from lowmere.core.protocol.records import Entry, Head, Opened
+from lowmere.core.protocol.records import Entry, Head, Opened, Record
 from lowmere.store import layout
 from tests.upgrade.test_stored_data import OldData
 
@@ -22,7 +22,7 @@ def test_a_rounds_log_and_outcome_keep_their_formats_so_that_any_replica_can_tak
     stored = OldData("0.6.0").store
     entries = [value for key, value in stored.items() if KEYS.entry(0) <= key < KEYS.entry(layout.LAST)]
     assert any(isinstance(decode(value, Entry), Opened) for value in entries)
-    assert [decode(value, Entry).FORMAT for value in entries] == [value[0] for value in entries]
+    assert {value[0] for value in entries} == {Record.FORMAT}  # which an owner writes until all are upgraded
     assert stored[KEYS.head][0] == Head.FORMAT
 
 

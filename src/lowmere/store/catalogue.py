@@ -19,6 +19,7 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
+from lowmere.store.upgrade import OPEN_GATE
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
@@ -68,7 +69,7 @@ async def found(client: Client, bootstrap: Bootstrap) -> None:
             return
     sizes = {feeder.feeder_id: len(feeder.sites) for feeder in bootstrap.feeders}
     last = {layout.FEEDERS: sizes, layout.OPERATORS: bootstrap.operators, layout.SETTINGS: bootstrap.settings}
-    await client.txn(unfounded, [Put(key, encode(value)) for key, value in last.items()])
+    await client.txn(unfounded, [OPEN_GATE, *(Put(key, encode(value)) for key, value in last.items())])
 
 
 async def put_tariff(

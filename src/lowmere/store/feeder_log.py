@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from lowmere.core.formats.evidence import decode_evidence
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.codec import Malformed, decode, encode, encode_as
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened, Record
 from lowmere.core.protocol.replica_list import Credentials, highest_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -68,6 +68,7 @@ class FeederLog:
     """One owner's access to a feeder's log. Reads and appends raise Fenced once it is not the owner."""
 
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
+        self.is_upgraded = False  # as in `store.upgrade`; the worker sets it
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision, self._absences = 0, OrderedWriter(client)
@@ -197,7 +198,8 @@ class FeederLog:
     def _writes(self, entry: Entry, tip: Tip, settings: Settings) -> list[Operation]:
         keys, round = self._keys, entry.round
         if not isinstance(entry, Decided):
-            return [Put(keys.entry(round, tip.number), encode(entry))]
+            value = encode(entry) if self.is_upgraded else encode_as(entry, Record.FORMAT)
+            return [Put(keys.entry(round, tip.number), value)]
         writes: list[Operation] = [
             Put(keys.head, encode(entry.head)),
             Put(keys.digest, encode(Digest.of(entry.head))),

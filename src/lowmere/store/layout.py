@@ -22,6 +22,7 @@ notice/turn           names a change that was overtaken, which others wait for; 
 notice/deleted        empty; its revision is that of the last change that deleted a key
 gap                   RecoveryMarker: the first round after the last restore or recovery
 replica-list          the highest signed list of the replicas and their keys
+upgraded              the generation of software that every replica has been seen to run; it never falls
 unreviewed            empty; a restore may have brought back what a thief wrote, so no round runs
 workers/W             a worker's latest heartbeat
 owners/F              the worker that runs the feeder; the key's revision is its fence
@@ -69,6 +70,7 @@ TURN = NOTICE + "/turn"
 DELETED = NOTICE + "/deleted"
 GAP = ROOT + "gap"
 REPLICA_LIST = ROOT + "replica-list"
+UPGRADED = ROOT + "upgraded"
 UNREVIEWED = ROOT + "unreviewed"
 ABSENCES = ROOT + "absences/"
 DISPUTES = ROOT + "disputes/"

@@ -58,7 +58,7 @@ TURNED_BACK = (layout.TARIFF, layout.TARIFF_TERMS, layout.CAPS)
 NEVER_DELETED = (
     *HISTORY,
     *(layout.HEADS, layout.TIPS, layout.VOTES, layout.GIVEN_UP),
-    *(layout.REPLICA_LIST, layout.DISPUTES, layout.UNREVIEWED),
+    *(layout.REPLICA_LIST, layout.DISPUTES, layout.UNREVIEWED, layout.UPGRADED),
 )
 BATCH_KEYS, BATCH_BYTES = 1000, 2 * 2**20
 TRIES = 10  # enough to outlast an election

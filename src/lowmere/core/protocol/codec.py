@@ -64,6 +64,14 @@ def encode(value: object) -> bytes:
     return bytes([_format_of(value)]) + msgspec.msgpack.encode(value)
 
 
+def encode_as(value: object, format: int) -> bytes:
+    """The value's bytes under an earlier format's number, for replicas that have yet to be upgraded.
+
+    They skip the fields that they don't know, so it is only for values that they never write back.
+    """
+    return bytes([format]) + msgspec.msgpack.encode(value)
+
+
 def decode(data: bytes, kind: type[T]) -> T:
     """The value of this type that `encode` made, in this release or an earlier one. Raises Malformed."""
     if not data or not data[0]:

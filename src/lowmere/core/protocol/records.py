@@ -27,6 +27,8 @@ class Record(Struct, frozen=True, array_like=True, tag=True):
 class Opened(Record, frozen=True):
     """The round has begun, on this version and these prices and caps. Updates are due by `deadline_s`."""
 
+    FORMAT: ClassVar[int] = 3
+
     base_version: int
     start_s: float  # on the feeder's clock
     length_s: float

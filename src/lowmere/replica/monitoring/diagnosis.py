@@ -125,9 +125,12 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
         yield from _about(feeder, _troubles(health, feeder))
     yield from openadr_alarms(health.openadr, health.now_s)
     yield from price_alarms(health.tariffs, health.now_s)
+    left = f" Still to be upgraded: {', '.join(health.to_upgrade)}." if health.to_upgrade else ""
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
-        text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
+        text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade.{left}"
         yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, text)
+    elif left:
+        yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, f"The upgrade ends once every replica runs.{left}")
 
 
 def copy_alarms(replicas: Iterable[ReplicaHealth], notes: dict[str, CopyNote]) -> Iterator[Alarm]:

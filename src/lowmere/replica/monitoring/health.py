@@ -147,3 +147,4 @@ class Health(Struct, frozen=True):
     timezone: str = "UTC"  # the co-op's
     pages: dict[str, str] = {}  # the address of each replica's API and page
     tariffs: tuple[TariffCoverage, ...] = ()
+    to_upgrade: tuple[str, ...] = ()  # the replicas that have yet to be seen running this release

@@ -43,6 +43,7 @@ from lowmere.store.copy_notes import fresh_notes
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.recovery_marker import HalfRestored, RecoveryMarker, marker_in, refuse_if_half_restored
+from lowmere.store.upgrade import is_upgraded
 from lowmere.store.votes import VOTE_S
 
 DEADLINE_S = 3.0
@@ -142,6 +143,7 @@ class Monitor:
         except HalfRestored:
             return self._while_restoring(replicas, RESTORING)
         await self._listings.refresh(client, sizes, notice)
+        self._detector.is_upgraded = self._detector.is_upgraded or await is_upgraded(client)
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
@@ -183,6 +185,7 @@ class Monitor:
             is_charging_held=listed.holds_charging or bool(notes[3]),
             tariff_until_s=priced_until_s(tariffs),
             tariffs=tariffs,
+            to_upgrade=self._detector.to_upgrade(each.name for each in listed.replicas),
         )
         copies = fresh_notes(*await client.read(under(layout.COPIES)))
         return with_alarms(

@@ -172,6 +172,15 @@ class Owner:
             for connection in self.connections.values():
                 connection.close()
 
+    @property
+    def is_upgraded(self) -> bool:
+        """Whether every replica runs this release. The worker sets it before `run`, and once it changes."""
+        return self._log.is_upgraded
+
+    @is_upgraded.setter
+    def is_upgraded(self, is_upgraded: bool) -> None:
+        self._log.is_upgraded = is_upgraded
+
     def admits(self, site_id: str) -> bool:
         """Whether the round has this farm, or the live loop does, which follows the roster at once."""
         machine = self.machine

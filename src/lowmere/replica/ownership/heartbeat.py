@@ -8,16 +8,16 @@ import asyncio
 import math
 import statistics
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import ClassVar, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, convert, msgpack
 from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import converts, decode, encode, encode_as
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.errors import Unavailable
 from lowmere.replica.ownership.clock_leads import ClockLeads
@@ -39,6 +39,7 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.ordered_writes import OrderedWriter
+from lowmere.store.upgrade import GENERATION, is_upgraded_in
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
@@ -46,7 +47,7 @@ DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the st
 # same load to the next worker.
 BEAT_S_PER_FARM = 0.0001
 
-
+EARLIER_FORMAT = 2  # of heartbeats, until every replica is upgraded
 CLOCK_LOOKS = 10
 LEAD_LOOK_S = 1.0  # at least
 
@@ -58,7 +59,7 @@ class WrongClock(Unavailable):
 class Heartbeat(Struct, frozen=True):
     """What a worker stores, every `beat_s`, to show that it is alive."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     worker: WorkerId
     wall_s: float
@@ -68,6 +69,13 @@ class Heartbeat(Struct, frozen=True):
     is_slow: bool = False  # Its store answers, but late. It owns feeders only if no other can.
     gives_way: bool = False  # The replicas' clocks differ, and most farms' say that its own is wrong.
     lacks_witness: bool = False  # No other voter confirms its reads, so it can't run a round.
+    generation: int = GENERATION  # of its software
+
+
+@converts(Heartbeat, EARLIER_FORMAT)
+def _earlier_heartbeat(body: bytes) -> Heartbeat:
+    """One that names no generation is from a release before the first."""
+    return convert({"generation": 0} | msgpack.decode(body), Heartbeat)
 
 
 @dataclass(frozen=True)
@@ -87,6 +95,7 @@ class ClusterView:
     clocks_are_split: bool = False  # No clock has most replicas' agreement, so not even a live worker's.
     giving_way: frozenset[str] = frozenset()  # the replicas whose clocks farms have outvoted
     clock_error_s: float = 0.0  # by which this worker's clock may be out, unless it is close to most
+    is_upgraded: bool = False  # Every replica runs this release: see `store.upgrade`.
 
     @property
     def timings(self) -> Timings:
@@ -121,6 +130,7 @@ class FailureDetector:
 
     def __init__(self) -> None:
         self.last: dict[str, _LastHeartbeat] = {}  # by key
+        self.is_upgraded = False  # Workers of an earlier release then stop at their first heartbeat.
         self._alive: list[_LastHeartbeat] = []
         self._looked_s = -math.inf
         self.leads = ClockLeads()
@@ -143,7 +153,7 @@ class FailureDetector:
                 self.last[item.key] = _LastHeartbeat(item.revision, beat, offset_s, now)
                 if offset_s is not None:
                     leads_s[beat.worker.replica] = max(offset_s, leads_s.get(beat.worker.replica, offset_s))
-        self._alive = [each for each in self.last.values() if now < each.seen_at + dead_after]
+        self._alive = [each for each in self.admitted if now < each.seen_at + dead_after]
         self.leads.note(leads_s, {each.beat.worker.replica for each in self._alive})
         return _fit_to_own(self._alive)
 
@@ -164,6 +174,26 @@ class FailureDetector:
             if all(each.offset_s is not None for each in self._alive):
                 return live
             await asyncio.sleep(beat_s)
+
+    @property
+    def admitted(self) -> list[_LastHeartbeat]:
+        """The last heartbeat of each worker, alive or not, whose software may still take part."""
+        return [each for each in self.last.values() if each.beat.generation >= GENERATION * self.is_upgraded]
+
+    @property
+    def upgraded(self) -> frozenset[str]:
+        """The replicas whose workers have just been seen to beat, and all with this release."""
+        beating = {each.beat.worker.replica for each in self._alive if each.offset_s is not None}
+        earlier = {each.beat.worker.replica for each in self._alive if each.beat.generation < GENERATION}
+        return frozenset(beating - earlier)
+
+    def to_upgrade(self, replicas: Iterable[str]) -> tuple[str, ...]:
+        """Those of the replicas that keep the upgrade gate shut, or that have been rolled back since."""
+        if not self.is_upgraded:
+            return tuple(each for each in replicas if each not in self.upgraded)
+        beats = (each.beat for each in sorted(self.last.values(), key=lambda each: each.revision))
+        latest = {beat.worker.replica: beat.generation for beat in beats}
+        return tuple(each for each in replicas if latest.get(each, GENERATION) < GENERATION)
 
     @property
     def clocks_are_split(self) -> bool:
@@ -196,6 +226,10 @@ class HeartbeatSender:
         self._writer, self._worker = OrderedWriter(client), worker
         self._detector, self._beats = FailureDetector(), 0
 
+    def has_seen_upgraded(self, replicas: Iterable[str]) -> bool:
+        """Whether the latest heartbeats show that all these replicas run this release."""
+        return not self._detector.to_upgrade(replicas)
+
     async def beat(
         self,
         deadline_s: float,
@@ -209,16 +243,22 @@ class HeartbeatSender:
     ) -> ClusterView | None:
         """Store a heartbeat. Returns the cluster as of that write; None if it has no settings yet."""
         me, seen = self._worker, self._detector.last
-        mine = Heartbeat(me, time.time(), has_given_up, resigned, strays, is_slow, gives_way, lacks_witness)
-        put = Put(_key_of(me), encode(mine))
-        gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
+        news = has_given_up, resigned, strays, is_slow, gives_way, lacks_witness
+        mine = Heartbeat(me, time.time(), *news)
+        put = Put(
+            _key_of(me), encode(mine) if self._detector.is_upgraded else encode_as(mine, EARLIER_FORMAT)
+        )
+        gets = map(
+            Get, (layout.UPGRADED, layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS)
+        )
         operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
         if not (result := await self._writer.txn((), operations, (), deadline_s)).succeeded:
             raise StoreUnavailable("another process has stored this worker's heartbeat")
-        *_, lists, notices, settings, sizes, beats, stored_owners = result.items
+        *_, upgraded, lists, notices, settings, sizes, beats, stored_owners = result.items
         if not settings:
             return None
         self._beats += 1
+        self._detector.is_upgraded |= is_upgraded_in(upgraded)
         live = self._detector.observe(
             beats, self._beats, DEAD_AFTER_BEATS, lambda key, beat: key in seen or beat.worker == me
         )
@@ -232,7 +272,7 @@ class HeartbeatSender:
             live,
             owners,
             {layout.feeder_of(item.key): item.revision for item in stored_owners},
-            {each.beat.worker: int(self._beats - each.seen_at) for each in seen.values()},
+            {each.beat.worker: int(self._beats - each.seen_at) for each in self._detector.admitted},
             revision_of(notices),
             revision_of(lists),
             self._detector.resigned(),
@@ -240,6 +280,7 @@ class HeartbeatSender:
             self._detector.clocks_are_split,
             self._detector.giving_way,
             errors_s.get(me.replica, 0.0),
+            self._detector.is_upgraded,
         )
 
 

@@ -61,6 +61,7 @@ from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.recovery_marker import mark_recovery
+from lowmere.store.upgrade import mark_upgraded
 
 log = logging.getLogger(__name__)
 
@@ -181,6 +182,8 @@ class Worker:
             self._resignations.review(view, self.owners())
             await self._take_and_leave(view, tasks)
             await forget_former_workers(self._client, view, self._id.replica, self._config.workers)
+            if not view.is_upgraded and self._heartbeats.has_seen_upgraded(listed):
+                await mark_upgraded(self._client, view.list_revision, self._pace.write_s)
         except StoreUnavailable as error:
             if self._view and _now_s() - self._view_got_s > store_patience_s(self._view):
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
@@ -369,6 +372,7 @@ def _now_s() -> float:
 def _inform(owner: Owner, view: ClusterView, listed: ReplicaList) -> None:
     timings, names = view.timings, {replica.name for replica in listed.replicas}
     workers = (each for each in view.missed if each.replica in names)  # A removed one's heartbeats stay.
+    owner.is_upgraded = view.is_upgraded
     owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(workers)))
     clock = owner.clock_check
     owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())

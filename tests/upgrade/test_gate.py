@@ -1,0 +1,118 @@
+"""The upgrade gate opens once every listed replica runs this release, and then shuts out the last one."""
+
+import time
+
+import msgspec
+import pytest
+
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.records import Entry, Opened, Record
+from lowmere.replica.ownership.heartbeat import (
+    DEAD_AFTER_BEATS,
+    EARLIER_FORMAT,
+    FailureDetector,
+    HeartbeatSender,
+)
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.store import layout
+from lowmere.store.catalogue import Bootstrap, found
+from lowmere.store.client import under
+from lowmere.store.feeder_log import FeederLog
+from lowmere.store.restore import plan
+from lowmere.store.upgrade import is_upgraded, mark_upgraded
+from tests.coordinator.test_worker import SETTINGS
+from tests.schedules.etcd import Etcd
+from tests.upgrade.test_stored_data import OldData
+
+
+class Replicas:
+    """The heartbeats of replicas a, b and c, in a store that the last release founded."""
+
+    def __init__(self):
+        self.store = Etcd()
+        self.store.put(layout.SETTINGS, encode(SETTINGS))
+        self.store.put(layout.FEEDERS, encode({}))
+        self.senders = {name: HeartbeatSender(self.store, WorkerId(name, 0, "", "")) for name in "abc"}
+
+    async def beat(self, new, old=""):
+        """Returns the view of the last of `new`."""
+        for name in old:
+            fields = {"worker": WorkerId(name, 0, "", "old"), "wall_s": time.time()}
+            self.store.put(f"{layout.WORKERS}{name}/0", b"\2" + msgspec.msgpack.encode(fields))
+        for name in new:
+            view = await self.senders[name].beat(1.0, {}, (), has_given_up=False, is_slow=False)
+        return view
+
+    @property
+    def are_seen_upgraded(self):
+        return self.senders["a"].has_seen_upgraded("abc")
+
+    def format_of(self, name):
+        return self.store.items[f"{layout.WORKERS}{name}/0"].value[0]
+
+
+async def test_the_gate_waits_for_the_last_replica_and_heartbeats_stay_readable_until_then():
+    replicas = Replicas()
+    for _ in range(3):
+        view = await replicas.beat("ba", old="c")
+    assert not replicas.are_seen_upgraded and not view.is_upgraded and len(view.live) == 3
+    assert replicas.format_of("a") == EARLIER_FORMAT
+    await replicas.beat("cba")
+    assert replicas.are_seen_upgraded
+
+
+@pytest.mark.parametrize("rolled_back", ["", "c"])
+async def test_a_replica_that_once_ran_this_release_does_not_count_once_it_has_stopped(rolled_back):
+    replicas = Replicas()
+    for _ in range(2):
+        await replicas.beat("ca", old="b")
+    for _ in range(DEAD_AFTER_BEATS):
+        await replicas.beat("a", old="b" + rolled_back)
+    await replicas.beat("ba", old=rolled_back)
+    assert not replicas.are_seen_upgraded
+
+
+async def test_a_heartbeat_that_was_never_seen_to_change_does_not_count():
+    replicas = Replicas()
+    await replicas.beat("cb")
+    await replicas.beat("a")
+    await replicas.beat("ba")
+    assert not replicas.are_seen_upgraded
+
+
+async def test_a_replica_that_is_rolled_back_after_the_gate_opened_is_refused_and_named():
+    replicas = Replicas()
+    await mark_upgraded(replicas.store, list_revision=0)
+    for _ in range(2):
+        view = await replicas.beat("ba", old="c")
+    assert view.is_upgraded and {each.replica for each in (*view.live, *view.missed)} == {"a", "b"}
+    assert replicas.format_of("a") > EARLIER_FORMAT  # which its workers and its API must read
+    detector = FailureDetector()
+    detector.is_upgraded = True
+    detector.observe(*await replicas.store.read(under(layout.WORKERS)), 0, 5, lambda *_: True)
+    assert detector.to_upgrade("abc") == ("c",)
+
+
+async def test_the_gate_stays_shut_if_the_replica_list_has_changed():
+    store = Etcd()
+    await mark_upgraded(store, store.put(layout.REPLICA_LIST, b"") - 1)
+    assert not await is_upgraded(store)
+
+
+async def test_a_new_coop_is_upgraded_and_restoring_an_earlier_backup_leaves_it_so():
+    await found(store := Etcd(), Bootstrap(SETTINGS, ()))
+    assert await is_upgraded(store)
+    writes = plan({key: item.value for key, item in store.items.items()}, OldData("0.6.0").store)
+    assert writes and layout.UPGRADED not in {each.key for each in writes}
+
+
+@pytest.mark.parametrize(("upgraded", "format"), [(False, Record.FORMAT), (True, Opened.FORMAT)])
+async def test_a_round_is_opened_in_its_own_format_only_once_every_replica_can_read_it(upgraded, format):
+    keys, store = layout.FeederKeys("feeder"), Etcd()
+    stored = (value for key, value in OldData("0.6.0").store.items() if key.endswith("/000000"))
+    opened = decode(next(stored), Entry)
+    log = FeederLog(store, "feeder", store.put(keys.owner, b""))
+    log.is_upgraded = upgraded
+    await log.append(opened, SETTINGS)
+    assert store.items[keys.entry(opened.round)].value[0] == format and Opened.FORMAT > Record.FORMAT
+    assert (await log.load())[1] == [opened]
