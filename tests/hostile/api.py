@@ -40,6 +40,9 @@ class Member(Etcd):
 
     watch = call
 
+    async def watch_events(self, *request):
+        await self.store.watch_events(*request)
+
 
 class Scene:
     """The API of replica a. `own` is its store member, and `others` stands for b's and c's."""

@@ -25,6 +25,12 @@ class Etcd:
         self.items: dict[str, Item] = {}
         self._revision = 0
         self._watches: list[tuple[Get, Callable[[], None]]] = []
+        self._followers: list[tuple[Get, Callable[[list[Item], int], None]]] = []
+        self._events: list[Item] = []  # of the transaction that is being applied
+
+    def __getstate__(self) -> dict:
+        """An image of the store has no watches."""
+        return self.__dict__ | {"_watches": [], "_followers": []}
 
     def revision_of(self, key: str) -> int:
         return self.items[key].revision if key in self.items else 0
@@ -37,8 +43,14 @@ class Etcd:
     ) -> TxnResult:
         succeeded = all(map(self._holds, conditions))
         operations = then if succeeded else otherwise
-        self._revision += any(not isinstance(each, Get) for each in operations)
-        return TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
+        self._revision += (writes := any(not isinstance(each, Get) for each in operations))
+        events = self._events = []
+        result = TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
+        for span, on_events in list(self._followers) if writes else ():
+            seen = [each for each in events if span.key <= each.key < (span.end or span.key + "\0")]
+            if seen or not events:  # Unlike etcd, the model gives a revision to a deletion of nothing.
+                on_events(seen, self._revision)
+        return result
 
     async def txn(self, conditions, then, otherwise=(), deadline_s: float = 1.0) -> TxnResult:
         return self.apply(conditions, then, otherwise)
@@ -56,6 +68,17 @@ class Etcd:
         self._watches.append((span, on_change))
         await asyncio.Future()
 
+    async def watch_events(self, span: Get, after_revision: int, on_events) -> None:
+        """The model keeps no past, as if it were compacted at once."""
+        if 0 < after_revision < self._revision:
+            raise StoreUnavailable("etcd cancelled the watch")
+        self._followers.append(follower := (span, on_events))
+        try:
+            on_events([], self._revision)
+            await asyncio.Future()
+        finally:
+            self._followers.remove(follower)
+
     def _holds(self, condition: Condition) -> bool:
         if isinstance(condition, ValueIs):
             return condition.key in self.items and self.items[condition.key].value == condition.value
@@ -69,6 +92,7 @@ class Etcd:
             key, last = operation.key, self.items.get(operation.key)
             created, writes = (last.created, last.writes + 1) if last else (self._revision, 1)
             self.items[key] = Item(key, operation.value, self._revision, created, writes)
+            self._events.append(self.items[key])
             for span, on_change in self._watches:
                 if span.key <= key < span.end:
                     on_change()
@@ -78,6 +102,7 @@ class Etcd:
         if isinstance(operation, Delete):
             for key in keys:
                 del self.items[key]
+                self._events.append(Item(key, b"", self._revision))
             return []
         return [
             self.items[key] for key in sorted(keys, reverse=operation.descending)[: operation.limit or None]
@@ -105,6 +130,9 @@ class Client:
 
     async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
         await self._etcd.watch(span, on_change)
+
+    async def watch_events(self, span: Get, after_revision: int, on_events) -> None:
+        await self._etcd.watch_events(span, after_revision, on_events)
 
     async def txn(
         self,

@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from lowmere.store.client import Client, Put, StoreUnavailable, under
+from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, under
 from tests.store.cluster import answered, started_cluster
 
 CREATED = b'{"result":{"header":{},"created":true}}\n'
@@ -28,7 +28,7 @@ async def test_a_watch_ends_at_a_cancellation_though_its_stream_stays_open(parts
         await (response := web.StreamResponse()).prepare(request)
         for part in parts:
             await response.write(part)
-            await heard.get()
+            await (heard.get() if part.endswith(b"\n") else asyncio.sleep(0.1))
         await asyncio.Event().wait()
 
     app = web.Application()
@@ -62,3 +62,21 @@ async def test_a_watch_reports_a_write_or_ends_after_its_member_catches_up_from_
             task.cancel()
         await asyncio.gather(watch, reported, return_exceptions=True)
         assert done
+
+
+@pytest.mark.cluster
+async def test_a_watch_gives_each_write_and_deletion_in_order_from_any_revision(tmp_path):
+    async with started_cluster(tmp_path, 1) as cluster:
+        client, seen = cluster.clients[0], asyncio.Queue()
+        first = (await client.txn((), [Put("/a/early", b"0")], deadline_s=LIMIT_S)).revision
+        for writes in [Put("/a/large", large := bytes(2**20))], [Put("/b", b"")], [Delete("/a/early")]:
+            await client.txn((), writes, deadline_s=LIMIT_S)
+        watch = asyncio.create_task(
+            client.watch_events(under("/a/"), first, lambda items, _: list(map(seen.put_nowait, items)))
+        )
+        put, deleted = [await asyncio.wait_for(seen.get(), LIMIT_S) for _ in range(2)]
+        watch.cancel()
+        assert put == Item("/a/large", large, first + 1, first + 1, 1)
+        assert deleted == Item("/a/early", b"", first + 3)
+        keys = await client.txn((), [Get("/a/large", keys_only=True)], deadline_s=LIMIT_S)
+        assert keys.items == [[Item("/a/large", b"", first + 1, first + 1, 1)]]

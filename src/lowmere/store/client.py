@@ -18,7 +18,7 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store.connector import PatientConnector
-from lowmere.store.replies import Pair, Response, TxnReply
+from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, watch_result
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
 from lowmere.store.witness import Request, Witnesses
 
@@ -84,6 +84,7 @@ class Get(Struct, frozen=True):
     end: str | None = None
     limit: int = 0
     descending: bool = False
+    keys_only: bool = False  # Each item's value is then empty.
 
 
 class Delete(Struct, frozen=True):
@@ -199,7 +200,7 @@ class Client:
             "failure": [_request(operation) for operation in otherwise or padding],
         }
         reply = await self._send(request, deadline_s, is_witnessed)
-        items = [] if padding else [_items(response) for response in reply.responses]
+        items = list(map(_items, then if reply.succeeded else otherwise, reply.responses))
         return TxnResult(reply.succeeded, items, reply.header.revision)
 
     async def _send(self, request: Request, deadline_s: float | None, is_witnessed: bool) -> TxnReply:
@@ -235,20 +236,43 @@ class Client:
     async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
         """Calls `on_change` at the start, and soon after each write in the range, until the watch ends.
 
-        The caller then opens another. A member that catches up from a snapshot cancels its watches but leaves
-        their streams open, so a cancellation raises StoreUnavailable.
+        That raises StoreUnavailable, and the caller then opens another.
         """
-        request = msgspec.json.encode({"create_request": _span(span)})
+        await self._watch(_span(span), lambda _: on_change())
+
+    async def watch_events(
+        self, span: Get, after_revision: int, on_events: Callable[[list[Item], int], None]
+    ) -> None:
+        """As `watch`, but `on_events` is given what was written, in order, and the revision that it reaches.
+
+        It is first called with no items. A deleted key has 0 `writes`. No other voter confirms any of it.
+        An `after_revision` of 0 is now. An earlier one costs 0.1 s, for etcd to look up the past.
+        """
+
+        def on_result(result: WatchResult) -> None:
+            if items := [_written(each) for each in result.events]:
+                on_events(items, items[-1].revision)
+            elif result.created:
+                on_events([], after_revision or result.header.revision)
+
+        await self._watch(_span(span) | {"start_revision": after_revision and after_revision + 1}, on_result)
+
+    async def _watch(self, request: dict[str, object], on_result: Callable[[WatchResult], None]) -> None:
+        if self._session.closed:
+            raise StoreUnavailable("the connection to etcd has been closed")
+        data = msgspec.json.encode({"create_request": request})
         try:
-            async with self._session.post(f"{self._url}/v3/watch", data=request) as response:
-                unfinished = b""  # A reply is one line, of any length.
+            async with self._session.post(f"{self._url}/v3/watch", data=data) as response:
+                unfinished = bytearray()  # A reply is one line, of any length.
                 async for data in response.content.iter_any():
-                    on_change()
-                    *lines, unfinished = (unfinished + data).split(b"\n")
-                    if any(map(_ends_watch, lines)):
-                        raise StoreUnavailable("etcd cancelled the watch")
+                    unfinished += data
+                    if b"\n" in data:
+                        *lines, unfinished = unfinished.split(b"\n")
+                        for line in lines:
+                            on_result(watch_result(line))
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailable(f"etcd can't be reached: {error}") from None
+        raise StoreUnavailable("etcd ended the watch")
 
     async def stream(self, path: str, part_type: type[Reply], on_part: Callable[[Reply], object]) -> None:
         """Calls `on_part` with each part of a long reply. Raises StoreUnavailable unless all arrive."""
@@ -330,14 +354,6 @@ class _Error(Struct):
     message: str
 
 
-class _WatchResult(Struct):
-    canceled: bool = False
-
-
-class _WatchReply(Struct):
-    result: _WatchResult | None = None  # None in an error
-
-
 _INVALID_ARGUMENT = 3
 _TOO_LARGE = "larger than max"  # gRPC's own refusal, whose code etcd also uses for a full or busy store
 
@@ -348,14 +364,6 @@ async def read_record(client: Client, key: str, kind: type[T], deadline_s: float
         return value_of((await client.txn((), [Get(key)], (), deadline_s)).items[0], kind, None)
     except Malformed:
         return None
-
-
-def _ends_watch(line: bytes) -> bool:
-    try:
-        result = msgspec.json.decode(line, type=_WatchReply).result
-    except msgspec.DecodeError:
-        return True
-    return result is None or result.canceled
 
 
 def _failure(body: bytes) -> Exception:
@@ -383,6 +391,7 @@ def _request(operation: Operation) -> dict[str, object]:
     span = _span(operation)
     if isinstance(operation, Get):
         order = {"sort_order": "DESCEND"} if operation.descending else {}
+        span |= {"keys_only": True} if operation.keys_only else {}
         return {"request_range": {**span, **order, "limit": operation.limit}}
     return {"request_delete_range": span}
 
@@ -391,10 +400,18 @@ def _span(operation: Get | Delete | NoneNewer) -> dict[str, object]:
     return {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
 
 
-def _items(response: Response) -> list[Item]:
-    if response.response_range is None:
+def _items(operation: Operation, response: Response) -> list[Item]:
+    if not isinstance(operation, Get) or response.response_range is None:
         return []
-    return [_item(pair) for pair in response.response_range.kvs]
+    return list(map(_bare_item if operation.keys_only else _item, response.response_range.kvs))
+
+
+def _written(event: Event) -> Item:
+    return _item(event.kv) if event.type == "PUT" else _bare_item(event.kv)
+
+
+def _bare_item(pair: Pair) -> Item:
+    return Item(pair.key.decode(errors="replace"), b"", pair.mod_revision, pair.create_revision, pair.version)
 
 
 def _item(pair: Pair) -> Item:

@@ -1,5 +1,8 @@
 """What etcd's JSON gateway answers. It leaves out every field that is zero, false or empty."""
 
+import contextlib
+
+import msgspec
 from msgspec import Struct
 
 
@@ -58,3 +61,35 @@ class Members(Struct):
 
     header: Header
     members: list[Member] = []
+
+
+class Event(Struct):
+    """One write that a watch saw. A deleted key has only its name and revision."""
+
+    kv: Pair
+    type: str = "PUT"
+
+
+class WatchResult(Struct):
+    """One reply of a watch: that it has begun, or the writes of one or more whole revisions."""
+
+    header: Header = msgspec.field(default_factory=Header)
+    created: bool = False
+    canceled: bool = False
+    events: list[Event] = []
+
+
+class _WatchReply(Struct):
+    result: WatchResult | None = None  # None in an error
+
+
+def watch_result(line: bytes | bytearray) -> WatchResult:
+    """The reply in one line of a watch's stream. Raises StoreUnavailable if it ends the watch.
+
+    A member that catches up from a snapshot cancels its watches, but leaves their streams open.
+    """
+    with contextlib.suppress(msgspec.DecodeError):
+        result = msgspec.json.decode(line, type=_WatchReply, strict=False).result
+        if result and not result.canceled:
+            return result
+    raise StoreUnavailable("etcd cancelled the watch")
