@@ -68,15 +68,15 @@ async def test_a_watch_reports_a_write_or_ends_after_its_member_catches_up_from_
 async def test_a_watch_gives_each_write_and_deletion_in_order_from_any_revision(tmp_path):
     async with started_cluster(tmp_path, 1) as cluster:
         client, seen = cluster.clients[0], asyncio.Queue()
-        first = (await client.txn((), [Put("/a/early", b"0")], deadline_s=LIMIT_S)).revision
-        for writes in [Put("/a/large", large := bytes(2**20))], [Put("/b", b"")], [Delete("/a/early")]:
-            await client.txn((), writes, deadline_s=LIMIT_S)
+        large = bytes(2**20)
+        writes = Put("/a/early", b"0"), Put("/a/large", large), Put("/b", b""), Delete("/a/early")
+        first, second, _, last = [(await client.txn((), [each], (), LIMIT_S)).revision for each in writes]
         watch = asyncio.create_task(
             client.watch_events(under("/a/"), first, lambda items, _: list(map(seen.put_nowait, items)))
         )
         put, deleted = [await asyncio.wait_for(seen.get(), LIMIT_S) for _ in range(2)]
         watch.cancel()
-        assert put == Item("/a/large", large, first + 1, first + 1, 1)
-        assert deleted == Item("/a/early", b"", first + 3)
+        assert put == Item("/a/large", large, second, second, 1)
+        assert deleted == Item("/a/early", b"", last)
         keys = await client.txn((), [Get("/a/large", keys_only=True)], deadline_s=LIMIT_S)
-        assert keys.items == [[Item("/a/large", b"", first + 1, first + 1, 1)]]
+        assert keys.items == [[Item("/a/large", b"", second, second, 1)]]
