@@ -2,11 +2,13 @@
 
 `here` runs everything on this machine. For many machines, write a `plan`, copy its folder to each, and run
 `replica` or `farms` there with the same --start. Cause any faults from outside, and run a replica's command
-again after a crash. Then gather the --out folders under one, and `report`.
+again after a crash. Then gather the --out folders under one, and `report`. Keep the machines' clocks in step.
+docs/how-to/benchmark-at-scale.md explains each figure.
 """
 
 import argparse
 import asyncio
+import math
 import os
 import subprocess
 import sys
@@ -15,16 +17,20 @@ import time
 from pathlib import Path
 
 from benchmarks.arguments import parser_for
-from benchmarks.at_scale.farms import run_farms
-from benchmarks.at_scale.plan import Plan, Run
-from benchmarks.at_scale.replica import SAMPLE_S, run_replica
+from benchmarks.at_scale.figures import Figures
+from benchmarks.at_scale.hosts import run_farms
+from benchmarks.at_scale.plan import QUIET_S, SAMPLE_S, Plan, Run
+from benchmarks.at_scale.replica import run_replica
 from benchmarks.at_scale.report import print_report
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
 from lowmere.runtime.files import raise_open_file_limit
 
-START_S, START_S_PER_FARM_AND_CORE = 30.0, 0.03  # before round 1, to write the folders and connect
+SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
+COLD_START_S, COLD_START_S_PER_FARM = 20.0, 0.001
+MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
+FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
 
 
 def parse() -> argparse.Namespace:
@@ -34,23 +40,34 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--plan", type=Path, default=Path("out/plan"), help="the plan's folder")
     planning = parser.add_argument_group("for `here` and `plan`")
     planning.add_argument("--feeders", type=int, default=1, help="of uneven sizes")
-    planning.add_argument("--hosts", nargs="+", default=["127.0.0.1"] * 3, help="of the replicas")
-    planning.add_argument("--port", type=int, default=7400, help="the first of those that replicas use")
-    planning.add_argument("--workers", type=int, default=1, help="on each replica, each with a relay")
-    planning.add_argument("--farm-parts", type=int, default=1, help="how many machines share the farms")
+    planning.add_argument("--light", action="store_true", help="only a few farms plan; one hourly round")
     planning.add_argument(
-        "--rounds", type=int, default=3, help="the first also pays for first key agreements"
+        "--whole", type=int, help="so many farms still plan; if not given, 1%%, up to 1,000"
     )
-    planning.add_argument("--round-s", type=float, default=120, help="from 240, timings are the defaults")
+    planning.add_argument("--replicas", type=int, default=3, help="on this machine")
+    planning.add_argument("--hosts", nargs="+", help="of the replicas, if they are on other machines")
+    planning.add_argument("--port", type=int, default=7400, help="the first of those that replicas use")
+    planning.add_argument("--workers", type=int, help="on each replica, each with a relay; or by the farms")
+    planning.add_argument("--farm-parts", type=int, default=1, help="how many machines share the farms")
+    planning.add_argument("--rounds", type=int, help="3, or 1 if light; the first pays for key agreements")
+    planning.add_argument(
+        "--round-s", type=int, help="120, or 3600 if light; from 240, timings are the defaults"
+    )
+    planning.add_argument(
+        "--warm-s", type=float, help="from the farms' start to the first round; or by the farms"
+    )
     planning.add_argument("--unreliable", type=float, default=0.05, help="late, and as many reconnecting")
     planning.add_argument("--silent", type=float, default=0.005, help="connected, but not answering checks")
     planning.add_argument(
-        "--pause", type=int, default=0, help="so many replicas, in round 2 from its deadline"
+        "--pause", type=int, default=0, help="so many replicas, from the second or only round's deadline"
     )
     planning.add_argument("--uplink-mbit-s", type=float, help="the most that each farm sends")
     planning.add_argument("--seed", type=int, default=0, help="of the fleet and the faults")
+    parser.add_argument("--json", action="store_true", help="end the report with its figures on one line")
     running = parser.add_argument_group("for the others")
-    running.add_argument("--start", type=float, help=f"the Unix time of round 1, a multiple of {SAMPLE_S}")
+    running.add_argument(
+        "--start", type=float, help=f"the Unix time of the first round, a multiple of {SAMPLE_S}"
+    )
     running.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="of farms")
     running.add_argument("--data", type=Path, default=Path("out/data"), help="for configs and saved state")
     running.add_argument("--out", type=Path, help="for logs and records")
@@ -59,33 +76,42 @@ def parse() -> argparse.Namespace:
         parser.error(f"{given.do} needs a number")
     if given.do not in ("here", "plan") and not (given.start and given.out):
         parser.error(f"{given.do} needs --start and --out")
+    given.hosts = given.hosts or ["127.0.0.1"] * given.replicas
+    if 2 * given.pause >= len(given.hosts):
+        parser.error(
+            f"--pause is {given.pause}, but must leave a majority of the {len(given.hosts)} replicas"
+        )
     return given
 
 
 def plan_of(given: argparse.Namespace) -> Plan:
+    farms = given.number
+    workers = given.workers or math.ceil(farms / len(given.hosts) / FARMS_PER_RELAY)
     servers = tuple(
-        Server(f"replica-{number}", host, given.port + number * (4 + given.workers), given.workers)
+        Server(f"replica-{number}", host, given.port + number * (4 + workers), workers)
         for number, host in enumerate(given.hosts)
     )
-    chances = Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent)
+    whole = min(math.ceil(WHOLE_PART * farms), MOST_WHOLE_FARMS) if given.whole is None else given.whole
     return Plan(
-        given.number,
+        farms,
         given.feeders,
         servers,
         given.farm_parts,
-        given.rounds,
-        given.round_s,
-        chances,
-        given.seed,
-        given.uplink_mbit_s,
-        given.pause,
+        rounds=given.rounds or (1 if given.light else 3),
+        round_s=given.round_s or (3600 if given.light else 120),
+        chances=Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent),
+        seed=given.seed,
+        whole_farms=min(whole, farms) if given.light else farms,
+        warm_s=given.warm_s or COLD_START_S + COLD_START_S_PER_FARM * farms + QUIET_S,
+        uplink_mbit_s=given.uplink_mbit_s,
+        paused=given.pause,
     )
 
 
 def run_here(given: argparse.Namespace, folder: Path) -> None:
     (plan := plan_of(given)).save(folder)
     warm_up()
-    start_s = time.time() + START_S + START_S_PER_FARM_AND_CORE * plan.farms / given.processes
+    start_s = time.time() + SET_UP_S + SET_UP_S_PER_FARM_AND_CORE * plan.farms / given.processes + plan.warm_s
     start_s, out = start_s + -start_s % SAMPLE_S, given.out or folder
     shared = f"--plan={folder}", f"--data={folder}", f"--out={out}", f"--start={start_s:.0f}"
     parts = [
@@ -95,9 +121,10 @@ def run_here(given: argparse.Namespace, folder: Path) -> None:
         for do, count in (("replica", len(plan.servers)), ("farms", plan.farm_parts))
         for number in range(count)
     ]
+    print(f"the first round is at {start_s:.0f}, in {start_s - time.time():.0f} s", file=sys.stderr)
     if failed := [part.args[3:5] for part in parts if part.wait()]:
         sys.exit(f"these parts failed: {failed}")
-    print_report(Run(folder, start_s), out)
+    print_report(Figures.read(Run(folder, start_s), out), given.json)
 
 
 def main(given: argparse.Namespace) -> None:
@@ -115,7 +142,7 @@ def main(given: argparse.Namespace) -> None:
         case "farms":
             run_farms(Run(given.plan, given.start), given.number, given.processes, given.data, given.out)
         case "report":
-            print_report(Run(given.plan, given.start), given.out)
+            print_report(Figures.read(Run(given.plan, given.start), given.out), given.json)
 
 
 if __name__ == "__main__":

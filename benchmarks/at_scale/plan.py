@@ -8,13 +8,15 @@ import msgspec
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.settings import Settings, Timings
-from lowmere.lab.fleet.faults import Chances
+from lowmere.lab.fleet.faults import Chances, Faults, MeterErrors
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.provision.folders import Server
 from lowmere.provision.keys import CoopKeys
 
 CONGESTED_HOUR = 21  # Cheap power begins, so every battery wants to charge.
+SAMPLE_S = 10  # of the replicas' costs
+QUIET_S = 3 * SAMPLE_S  # before the first round, in which the cost of ticks is measured
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -26,8 +28,10 @@ class Plan(msgspec.Struct, frozen=True):
     round_s: float
     chances: Chances
     seed: int
+    whole_farms: int  # that run the whole controller. The others are light.
+    warm_s: float  # from when all farms start until the first round
     uplink_mbit_s: float | None = None  # of each farm
-    paused: int = 0  # how many replicas stand still, from the second round's deadline until the third
+    paused: int = 0  # how many replicas stand still: see `Run.pause_s`
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")
@@ -35,13 +39,30 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 class Run:
-    """The plan in `folder`, with round 1 at this Unix time."""
+    """The plan in `folder`, with its first round at this Unix time."""
 
     def __init__(self, folder: Path, start_s: float) -> None:
         self.plan = plan = msgspec.json.decode((folder / "plan.json").read_bytes(), type=Plan)
         self.keys = CoopKeys.load(folder / "keys")
-        self.settings = Settings(start_s, plan.round_s, timings=Timings.for_round(plan.round_s))
-        self.start_s, self.end_s = start_s, start_s + plan.rounds * plan.round_s
+        timings = Timings.for_round(plan.round_s)
+        self.settings = Settings(start_s, plan.round_s, timings=timings)
+        self.faults = Faults(plan.seed, plan.chances, meter=MeterErrors(deaf=0.0))
+        self.rounds = range(1, plan.rounds + 1)
+        self.connect_s, self.start_s = start_s - plan.warm_s, start_s
+        # The last round is followed only until its latest feeder's check must have ended.
+        last_s = timings.upload_window_s + timings.check_window_s
+        self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
+
+    @property
+    def paused_round(self) -> int:
+        """The second round, or the only one."""
+        return self.rounds[:2][-1]
+
+    @property
+    def pause_s(self) -> tuple[float, float]:
+        """When replicas stand still: from the first deadline of `paused_round` until that round's end."""
+        start_s = self.settings.start_of(self.paused_round)
+        return start_s + self.settings.timings.upload_window_s, min(start_s + self.plan.round_s, self.end_s)
 
     def fleet(self) -> Fleet:
         """With no meters, and with its traces moved so that the run starts in the congested hour."""
@@ -50,6 +71,11 @@ class Run:
         return dataclasses.replace(fleet, first_interval=first)
 
 
+def feeder_id(number: int) -> str:
+    """The id that the fleet gives a feeder."""
+    return f"feeder-{number:03}"
+
+
 def short_digest(sha256: str) -> int:
     """As much of a policy's digest as the records' numbers hold exactly."""
-    return int(sha256[:6], 16)
+    return int(sha256[:12], 16)

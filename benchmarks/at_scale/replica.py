@@ -1,4 +1,4 @@
-"""One machine's `lowmere replica`, unchanged, with a record of what it costs and of its rounds."""
+"""One machine's `lowmere replica`, unchanged, with a record of its costs, its live sums and its rounds."""
 
 import asyncio
 import contextlib
@@ -9,20 +9,23 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
-import pyarrow as pa
-import pyarrow.parquet as pq
 
-from benchmarks.at_scale.plan import Run, short_digest
+from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, short_digest
+from benchmarks.at_scale.records import Records
+from lowmere.core.live.record import DrawRecord
+from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.owner.round_config import with_noise_floor
+from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import write_replica
 from lowmere.replica.config import read_replica_config
+from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, put_tariff
-from lowmere.store.client import Client
+from lowmere.store.client import Client, StoreUnavailable, under
 from lowmere.store.feeder_log import persist, read_evidence
 
-SAMPLE_S = 10
+LAST_READ_S = 60.0  # A replica that was paused must first catch up.
 
 
 async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
@@ -32,34 +35,45 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         fleet = run.fleet()
         bootstrap = Bootstrap(run.settings, tuple(map(with_noise_floor, fleet.feeders)))
         write_replica(config.parent, run.keys, bootstrap, server, run.plan.servers, server.listen_host)
-        os.sync()
         prices = tariff_days(fleet)
         del fleet, bootstrap
     replica = ReplicaProcess.deployed(config, out / f"replica-{number}.log")
-    member = read_replica_config(config).member
-    store = Client(member.local_client_url, member.tls.client())
+    replica.env["XDG_STATE_HOME"] = str((data / "state").absolute())
+    member, records = read_replica_config(config).member, Records()
+    store = Client(member.local_client_url, member.tls.client(), TICK_S)
     replica.start()
-    if 0 < number <= run.plan.paused:
-        later, settings = asyncio.get_running_loop().call_later, run.settings
-        later(settings.start_of(2) + settings.timings.upload_window_s - time.time(), replica.pause, True)
-        later(settings.start_of(3) - time.time(), replica.pause, False)
+    watching = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
+    if is_paused := 0 < number <= run.plan.paused:
+        watching.append(_pause(run, replica))
+    if prices and number == 0:
+        watching.append(persist(lambda _: put_tariff(store, prices)))
     try:
-        if prices and number == 0:
-            await persist(lambda _: put_tariff(store, prices))
-        await _record_costs(replica, run.end_s, out / f"costs-{number}.jsonl")
-        rows = [row for index in range(run.plan.feeders) for row in await _rounds(store, index)]
-        pq.write_table(pa.Table.from_pylist(rows), out / f"rounds-{number}.parquet")
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, watching))
+            await _record_costs(replica, number, run.end_s, out)
+            for task in tasks:
+                task.cancel()
+        if not (is_paused and run.pause_s[1] == run.end_s):
+            await _record_rounds(run, store, records)
+        records.write(out, f"replica-{number}-{os.getpid()}")
     finally:
         await store.close()
         await asyncio.sleep(SAMPLE_S)  # The others need a majority to read theirs.
         replica.kill()
 
 
-async def _record_costs(replica: ReplicaProcess, until_s: float, path: Path) -> None:
+async def _pause(run: Run, replica: ReplicaProcess) -> None:
+    for at_s, is_paused in zip(run.pause_s, (True, False), strict=True):
+        if at_s < run.end_s:
+            await asyncio.sleep(at_s - time.time())
+            replica.pause(is_paused)
+
+
+async def _record_costs(replica: ReplicaProcess, number: int, until_s: float, out: Path) -> None:
     """A line for each sample: the CPU since the last one, and the proportional memory, by kind of process."""
     spent_s: dict[int, float] = {}
     while time.time() < until_s:
-        await asyncio.sleep(SAMPLE_S - time.time() % SAMPLE_S)
+        await asyncio.sleep(min(SAMPLE_S - time.time() % SAMPLE_S, until_s - time.time()))
         at_s, cpu_s, memory = time.time(), Counter[str](), Counter[str]()
         for pid in replica.group.pids():
             with contextlib.suppress(psutil.Error):
@@ -68,23 +82,36 @@ async def _record_costs(replica: ReplicaProcess, until_s: float, path: Path) -> 
                 cpu_s[process.name()] += total_s - spent_s.get(pid, 0.0)
                 memory[process.name()] += process.memory_full_info().pss
                 spent_s[pid] = total_s
-        with path.open("a") as file:
-            print(json.dumps({"at_s": at_s, "cpu_s": cpu_s, "memory": memory}), file=file)
+        with (out / f"costs-{number}.jsonl").open("a") as file:
+            print(json.dumps({"replica": number, "at_s": at_s, "cpu_s": cpu_s, "memory": memory}), file=file)
 
 
-async def _rounds(store: Client, feeder: int) -> list[dict[str, object]]:
-    return [
-        {
-            "feeder": feeder,
-            "round": each.round,
-            "published": each.version is not None,
-            "version": each.version or 0,
-            "digest": short_digest(each.policy_sha256 or "0"),
-            "counted": len(each.counted),
-            "checked": len(each.checked),
-            "attempts": each.attempts,
-            "due_s": each.uploads_due_s,
-            "decided_s": each.decided_s,
-        }
-        for each in await persist(lambda _: read_evidence(store, f"feeder-{feeder:03}"))
-    ]
+async def _record_owners(run: Run, store: Client, records: Records) -> None:
+    began_s, owners = time.time(), under(layout.OWNERS)
+    while await persist(lambda _: store.count(owners.key, owners.end)) < run.plan.feeders:
+        await asyncio.sleep(0.5)
+    records.add("owned", began_s, time.time())
+
+
+async def _record_sums(run: Run, number: int, store: Client, records: Records) -> None:
+    """Read each feeder's last sum once a tick. Replicas take turns, so every sum is seen while any runs."""
+    numbers = {feeder_id(feeder): feeder for feeder in range(run.plan.feeders)}
+    turn_s = TICK_S * (number + 0.5) / len(run.plan.servers)
+    while True:
+        await asyncio.sleep(TICK_S - (time.time() - turn_s) % TICK_S)
+        with contextlib.suppress(StoreUnavailable):
+            for item in (await store.read(under(layout.LIVE)))[0]:
+                record = decode(item.value, DrawRecord)
+                if (status := record.loop.status).draw_kw is not None and status.measured_s is not None:
+                    feeder = numbers[layout.feeder_of(item.key)]
+                    records.add("sums", feeder, status.measured_s, record.wall_s, status.draw_kw)
+
+
+async def _record_rounds(run: Run, store: Client, records: Records) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(LAST_READ_S):
+            for feeder in range(run.plan.feeders):
+                for found in await persist(lambda _, feeder=feeder: read_evidence(store, feeder_id(feeder))):
+                    version = found.version or 0, short_digest(found.policy_sha256 or "0")
+                    farms = len(found.counted), len(found.checked)
+                    records.add("rounds", feeder, found.round, *version, *farms, found.uploads_due_s)

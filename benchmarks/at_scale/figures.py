@@ -1,0 +1,176 @@
+"""A finished run's figures. What never happened counts as the worst case, and is never left out."""
+
+import json
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.at_scale.plan import QUIET_S, SAMPLE_S, Run
+from benchmarks.at_scale.records import Columns, read_records, where
+from benchmarks.at_scale.sums import check_sums
+from lowmere.core.protocol.signal import LIFE_S
+from lowmere.core.secagg.live.values import TICK_S
+
+CAUGHT_S = 30.0  # A fault catches the feeders whose deadlines come within this time.
+MONTH_S = 30 * 86400
+TICK_PROCESSES = "lowmere-relay", "lowmere-worker"
+
+
+class Figures:
+    """Arrays are by farm, in the fleet's order. A farm that left no record has had no signal or outcome."""
+
+    def __init__(self, run: Run, tables: dict[str, Columns], costs: list[dict]) -> None:
+        self.run, self.tables, self.costs = run, tables, costs
+        self.feeder = np.repeat(np.arange(run.plan.feeders), tables["feeders"]["farms"].astype(int))
+        self.has_battery = self._by_farm(tables["farms"], "has_battery", 1.0) > 0
+
+    @classmethod
+    def read(cls, run: Run, out: Path) -> "Figures":
+        lines = (line for path in out.rglob("costs-*.jsonl") for line in path.read_text().splitlines())
+        return cls(run, read_records(out), list(map(json.loads, lines)))
+
+    def summary(self) -> dict[str, float]:
+        """The figures of the time in which replicas were paused, and of that round; or else of all rounds."""
+        run, plan = self.run, self.run.plan
+        span_s, rounds = (
+            (run.pause_s, [run.paused_round]) if plan.paused else ((run.start_s, run.end_s), run.rounds)
+        )
+        gaps_s, has_lapsed = self.gaps(*span_s)
+        waits_s = np.concatenate([self.turnaround_s(round) for round in rounds])
+        is_caught = np.concatenate([self.due_s(round) <= run.pause_s[0] + CAUGHT_S for round in rounds])
+        is_caught &= plan.paused > 0
+        finite_s = waits_s.clip(max=plan.round_s)  # The next chance is a whole round later.
+        sums, wrong_sums = check_sums(self.tables)
+        stalls, owned = self.tables["stalls"], self.tables["owned"]
+        figures = {
+            "farms": plan.farms,
+            "feeders": plan.feeders,
+            "lapsed_share": has_lapsed.mean(),
+            "lapsed_before_share": self.gaps(run.start_s - QUIET_S, run.pause_s[0])[1].mean(),
+            "gap_p95_s": quantile(gaps_s, 0.95),
+            "gap_p99_s": quantile(gaps_s, 0.99),
+            "away_share": 1 - len(gaps_s) / self.has_battery.sum(),
+            "turnaround_p50_s": quantile(finite_s, 0.5),
+            "turnaround_p99_s": quantile(finite_s, 0.99),
+            "caught_turnaround_p99_s": quantile(finite_s[is_caught], 0.99),
+            "uncaught_turnaround_p99_s": quantile(finite_s[~is_caught], 0.99),
+            "caught_share": is_caught.mean(),
+            "unpublished_share": np.isinf(waits_s).mean(),
+            "checked_share": sum(self.decided(round)["checked"].sum() for round in rounds) / len(waits_s),
+            "cold_start_s": quantile(self.first_signal_s()[self.has_battery], 0.99),
+            "owned_s": min(owned["at_s"] - owned["began_s"], default=run.end_s - run.connect_s),
+            **self._tick_costs(),
+            "memory_kb": self.most_memory() / 1000 / plan.farms,
+            "sums": sums,
+            "wrong_sums": wrong_sums,
+            "wrong_outcomes": self.wrong_outcomes(),
+            "load_late_p99_s": quantile(stalls["late_s"][stalls["at_s"] > span_s[0]], 0.99),
+            "load_began_late_s": max(self.tables["farms"]["began_s"], default=run.end_s) - run.connect_s,
+        }
+        return {
+            name: round(value, 6) if isinstance(value, float) else value for name, value in figures.items()
+        }
+
+    def gaps(self, from_s: float, until_s: float) -> tuple[np.ndarray, np.ndarray]:
+        """Each battery's longest gap between signals that touches this time, and whether its grant lapsed.
+
+        The only farms left out are those whose own injected fault took them off the live loop.
+        """
+        run, signals, farms = self.run, self.tables["signals"], np.arange(self.run.plan.farms)
+        # Each farm begins with no grant.
+        farm = np.append(farms, signals["farm"].astype(int))
+        at_s, lapses_s = (
+            np.append(0.0 * farms + run.connect_s, signals[name]) for name in ("at_s", "lapses_s")
+        )
+        order = np.lexsort((at_s, farm))
+        farm, at_s, lapses_s = farm[order], at_s[order], lapses_s[order]
+        next_s = np.where(np.append(np.diff(farm), 1) > 0, run.end_s, np.roll(at_s, -1))
+        gaps_s, has_lapsed = np.zeros(len(farms)), np.zeros(len(farms), bool)
+        touches = (next_s > from_s) & (at_s < until_s)
+        np.maximum.at(gaps_s, farm[touches], (next_s - at_s)[touches])
+        has_lapsed[farm[np.maximum(lapses_s, from_s) < np.minimum(next_s, until_s)]] = True
+        away, counts = self.tables["away"], self.has_battery.copy()
+        counts[away["farm"][(away["from_s"] < until_s) & (away["until_s"] + LIFE_S > from_s)].astype(int)] = (
+            False
+        )
+        return gaps_s[counts], has_lapsed[counts]
+
+    def first_signal_s(self) -> np.ndarray:
+        """From when all farms were to start. With no signal, that is until the run's end."""
+        return self._by_farm(self.tables["signals"], "at_s", self.run.end_s) - self.run.connect_s
+
+    def due_s(self, round: int) -> np.ndarray:
+        """Each farm's deadline: its feeder's earliest, since a new owner may set a later one."""
+        due_s = np.full(self.run.plan.feeders, np.inf)
+        for table in self.tables["opened"], self.tables["rounds"]:
+            rows = where(table, table["round"] == round)
+            np.minimum.at(due_s, rows["feeder"].astype(int), rows["due_s"])
+        first_s = self.run.settings.start_of(round) + self.run.settings.timings.upload_window_s
+        return np.where(np.isinf(due_s), first_s, due_s)[self.feeder]
+
+    def turnaround_s(self, round: int) -> np.ndarray:
+        """From its deadline until a farm had saved the round's version; infinite if it never did."""
+        saved = self.tables["saved"]
+        return self._by_farm(where(saved, saved["version"] == round), "at_s", np.inf) - self.due_s(round)
+
+    def decided(self, round: int) -> Columns:
+        """The store's row for each feeder that ended this round."""
+        rows = where(self.tables["rounds"], self.tables["rounds"]["round"] == round)
+        return where(rows, np.unique(rows["feeder"], return_index=True)[1])
+
+    def wrong_outcomes(self) -> int:
+        """How many saved outcomes were older than the farm's last, or had a policy other than the store's."""
+        saved, stored = self.tables["saved"], self.tables["rounds"]
+        saved = where(saved, np.lexsort((saved["at_s"], saved["farm"])))
+        went_back = (np.diff(saved["version"]) < 0) & (np.diff(saved["farm"]) == 0)
+        saved = where(saved, saved["version"] >= self.run.rounds[0])
+        known = set(zip(stored["feeder"], stored["version"], stored["digest"], strict=True))
+        held = zip(self.feeder[saved["farm"].astype(int)], saved["version"], saved["digest"], strict=True)
+        return int(went_back.sum()) + sum(policy not in known for policy in held)
+
+    def cpu_s(self, from_s: float, until_s: float) -> Counter[str]:
+        """The replicas' CPU time, by kind of process. Both times must be multiples of SAMPLE_S."""
+        total_s = Counter[str]()
+        for sample in self.costs:
+            if from_s < sample["at_s"] // SAMPLE_S * SAMPLE_S <= until_s:
+                total_s.update(sample["cpu_s"])
+        return total_s
+
+    def most_memory(self) -> int:
+        """The most bytes that all the replicas' processes held at once."""
+        samples = {(sample["at_s"] // SAMPLE_S, sample["replica"]): sample["memory"] for sample in self.costs}
+        totals = Counter[float]()
+        for (at, _), memory in samples.items():
+            totals[at] += sum(memory.values())
+        return max(totals.values())
+
+    def _tick_costs(self) -> dict[str, float]:
+        """Costs before the first round. They are for each signal that came, so skipped ticks save nothing."""
+        run, signals, traffic = self.run, self.tables["signals"], self.tables["traffic"]
+        came = ((signals["at_s"] > run.start_s - QUIET_S) & (signals["at_s"] <= run.start_s)).sum()
+        ticks = max(min(came / self.has_battery.mean(), run.plan.farms * QUIET_S / TICK_S), 1)
+        cpu_s = self.cpu_s(run.start_s - QUIET_S, run.start_s)
+        before, quiet, last = (
+            traffic["bytes"][traffic["at_s"] == at_s].sum() for at_s in np.unique(traffic["at_s"])
+        )
+        tick_bytes = (quiet - before) / ticks
+        # Connecting and a deal are taken to come once an hour, as a round does.
+        other_bytes = max(last / run.plan.farms - tick_bytes * (run.end_s - run.connect_s) / TICK_S, 0)
+        return {
+            "tick_cpu_us": 1e6 * sum(cpu_s[name] for name in TICK_PROCESSES) / ticks,
+            "all_tick_cpu_us": 1e6 * cpu_s.total() / ticks,
+            "tick_bytes": tick_bytes,
+            "month_mb": MONTH_S * (tick_bytes / TICK_S + other_bytes / run.plan.rounds / 3600) / 1e6,
+        }
+
+    def _by_farm(self, rows: Columns, column: str, missing: float) -> np.ndarray:
+        """Each farm's least value."""
+        values = np.full(self.run.plan.farms, missing)
+        np.minimum.at(values, rows["farm"].astype(int), rows[column])
+        return values
+
+
+def quantile(values: np.ndarray, part: float) -> float | None:
+    """One of the values, rounding up; None if there are none."""
+    return float(np.quantile(values, part, method="higher")) if len(values) else None

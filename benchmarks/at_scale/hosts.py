@@ -1,0 +1,118 @@
+"""One machine's farms, in many processes, each with its own folders and connections."""
+
+import asyncio
+import gc
+import logging
+import math
+import multiprocessing
+import os
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, WholeFarm
+from benchmarks.at_scale.lines import Lines
+from benchmarks.at_scale.plan import QUIET_S, Run
+from benchmarks.at_scale.records import Records
+from lowmere.core.protocol.farm.local import warm_up
+from lowmere.lab.cluster.farm_host import NICENESS
+from lowmere.lab.plant.site import run_battery
+from lowmere.runtime.clock import WallClock
+from lowmere.runtime.logs import log_to_stderr
+
+WHOLE_COST = 10  # a whole controller's work, in light farms
+STALL_LOOK_S = 0.25
+
+
+def run_farms(run: Run, part: int, processes: int, data: Path, out: Path) -> None:
+    """Each process takes farms from every feeder, so that no feeder's burst of work falls on a few.
+
+    Whole controllers have processes of their own, so that their planning delays no light farm.
+    """
+    fleet, records = run.fleet(), Records()
+    numbers = {feeder.feeder_id: number for number, feeder in enumerate(fleet.feeders)}
+    if part == 0:
+        for number, feeder in enumerate(fleet.feeders):
+            records.add("feeders", number, len(feeder.sites), feeder.cap_kw)
+        records.write(out, "fleet")
+
+    def traces_of(row: int) -> Traces:
+        site_id, kw = fleet.site_ids[row], (fleet.demand_kw[row], fleet.solar_kw[row])
+        return Traces(
+            row, numbers[fleet.feeder_of(site_id).feeder_id], fleet.site(site_id), fleet.first_interval, *kw
+        )
+
+    rows = np.random.default_rng(run.plan.seed).permutation(run.plan.farms)
+    whole, light = (
+        [traces_of(row) for row in some[part :: run.plan.farm_parts].tolist()]
+        for some in np.split(rows, [run.plan.whole_farms])
+    )
+    for_whole = math.ceil(processes * WHOLE_COST * len(whole) / (WHOLE_COST * len(whole) + len(light)))
+    for_light = max(processes - for_whole, 1) if light else 0
+    shares = [(WholeFarm, whole[index::for_whole]) for index in range(for_whole)]
+    shares += [(LightFarm, light[index::for_light]) for index in range(for_light)]
+    os.nice(NICENESS)
+    warm_up()
+    run_battery(0.0, 0.0, 0.0, 1.0, 1.0, SAMPLE_S)
+    gc.freeze()
+    children = [
+        multiprocessing.get_context("fork").Process(
+            target=_host, args=(run, *share, data, out, f"{part}-{index}")
+        )
+        for index, share in enumerate(shares)
+    ]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    if any(child.exitcode for child in children):
+        sys.exit("a process of farms has failed")
+
+
+def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, out: Path, name: str) -> None:
+    log_to_stderr(f"farms-{name}", logging.WARNING)
+    if kind is LightFarm:  # A real farm waits for its own disk, and not for those of thousands in turn.
+        os.fsync = os.fdatasync = lambda descriptor: None
+    gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.
+    records, lines = Records(), Lines(run.plan.uplink_mbit_s)
+    farms = [kind(run, each, data, records) for each in traces]
+    gc.freeze()
+
+    async def run_all() -> None:
+        clock = WallClock()
+        await clock.sleep_until(run.connect_s)
+        watching = _record_stalls(records), _record_traffic(run, lines, len(farms), records)
+        tasks = list(
+            map(asyncio.create_task, [*watching, *(work for farm in farms for work in farm.start())])
+        )
+        for round in run.rounds:
+            await clock.sleep_until(run.settings.start_of(round) - SAMPLE_S)
+            for farm in farms:
+                farm.begin_round(round)
+        await clock.sleep_until(run.end_s)
+        for task in tasks:
+            if task.done():
+                task.result()  # A farm that has crashed fails the run.
+        records.write(out, name)
+        os._exit(0)  # Closing thousands of connections politely would only take time.
+
+    uvloop.run(run_all())
+
+
+async def _record_stalls(records: Records) -> None:
+    """How late this process is. Its farms are as late, through no fault of the replicas'."""
+    while True:
+        due_s = time.time() + STALL_LOOK_S
+        await asyncio.sleep(STALL_LOOK_S)
+        records.add("stalls", due_s, time.time() - due_s)
+        gc.collect(0)
+        gc.freeze()
+
+
+async def _record_traffic(run: Run, lines: Lines, farms: int, records: Records) -> None:
+    for at_s in run.start_s - QUIET_S - 1, run.start_s - 1, run.end_s - 1:
+        await WallClock().sleep_until(at_s)
+        records.add("traffic", at_s, farms, lines.total_bytes())
