@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 
-from lowmere.core.protocol.live_sum.messages import TickAnswer
+from lowmere.core.protocol.live_sum.polled.messages import TickAnswer
 from lowmere.core.secagg.live.values import TICK_S
 from tests.secagg.live_rig import Feeder
 

@@ -18,7 +18,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.live_sum.messages import Deal
+from lowmere.core.protocol.live_sum.polled.messages import Deal
 from lowmere.core.protocol.messages import FromFarm, Pong, ToFarm
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.farm.config import read_farm_config

@@ -33,6 +33,7 @@ from lowmere.core.limits.export import share_of
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum import messages as live
+from lowmere.core.protocol.live_sum.polled import messages as polled
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.core.protocol.replica_list import is_signed
 from lowmere.farm.app import FarmApp
@@ -178,12 +179,12 @@ class Site:
             case messages.Ack():
                 saved = self._disk.load().outcome
                 return {"saved_round": decode(saved.body, Outcome).round if saved else 0}
-            case live.Report():
+            case polled.Report():
                 return {"ciphers": list(message.ciphers.items())}
             case live.StockQuery():
                 claims = enumerate(message.claims, message.first)
                 self._sections[message.terms.epoch] |= {stock: claim.section for stock, claim in claims}
-            case live.TickEntry():
+            case polled.TickEntry():
                 (stocks, ages, _), fresh = message.entry.reports(), Counter[int | None]()
                 for stock, age in zip(stocks.tolist(), ages.tolist(), strict=True):
                     fresh[self._sections[message.epoch].get(stock)] += age == 0

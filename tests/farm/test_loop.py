@@ -12,7 +12,7 @@ from lowmere.cli.farm_text import _now, account_text
 from lowmere.client.connection import Connection
 from lowmere.core.limits.envelope import PLANNED_SHARES
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.messages import Report, Stock, TickAnswer
+from lowmere.core.protocol.live_sum.polled.messages import Report, Stock, TickAnswer
 from lowmere.core.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
 from lowmere.core.secagg.live.shares import SharedPads
 from lowmere.farm import control_loop

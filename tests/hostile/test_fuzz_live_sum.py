@@ -7,16 +7,8 @@ from functools import cache
 import pytest
 
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.live_sum.messages import (
-    Deal,
-    LiveFromFarm,
-    LiveToFarm,
-    PassedSeeds,
-    Poll,
-    Stock,
-    StockQuery,
-    TickEntry,
-)
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, PassedSeeds, StockQuery
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Poll, Stock, TickEntry
 from lowmere.core.protocol.messages import from_farm, to_farm
 from lowmere.core.protocol.meter_messages import Compare, Excess, excess_steps, from_meter, to_meter
 from lowmere.core.secagg.masks import Refusal

@@ -19,7 +19,8 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.machine import Clocks
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready, TickAnswer, TickEntry
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
+from lowmere.core.protocol.live_sum.polled.messages import TickAnswer, TickEntry
 from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.field import P

@@ -5,7 +5,8 @@ from collections import defaultdict
 
 from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.site import Feeder
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Report
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
+from lowmere.core.protocol.live_sum.polled.messages import Report
 from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.increments import SILENT_S

@@ -12,8 +12,9 @@ import numpy as np
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Poll, Report
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
+from lowmere.core.protocol.live_sum.polled.messages import Poll, Report
 from lowmere.core.protocol.relay.machine import LOCAL, RelayMachine
 from lowmere.core.protocol.relay.messages import FromRelay, Held, ToRelay
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading

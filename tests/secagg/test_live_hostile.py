@@ -4,16 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.protocol.live_sum.messages import (
-    Deal,
-    Poll,
-    Report,
-    Stock,
-    StockQuery,
-    StockSketch,
-    TickAnswer,
-    TickEntry,
-)
+from lowmere.core.protocol.live_sum.messages import StockQuery, StockSketch
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Poll, Report, Stock, TickAnswer, TickEntry
 from lowmere.core.secagg.field import WORD, P
 from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.live.aggregator import Aggregator, Batch, Offer, opened

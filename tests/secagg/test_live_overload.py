@@ -6,8 +6,8 @@ import pytest
 from lowmere.core.protocol.live_sum import deal_window
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import STALLED_S
-from lowmere.core.protocol.live_sum.messages import Deal, Stock, TickAnswer
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Stock, TickAnswer
 from tests.secagg.live_rig import Feeder
 
 WINDOW = 8

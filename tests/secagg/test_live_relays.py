@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.core.protocol.live_sum.messages import TickEntry
+from lowmere.core.protocol.live_sum.polled.messages import TickEntry
 from lowmere.core.secagg.live.shares import Entry
 from lowmere.core.secagg.live.values import NOT_COUNTED
 from tests.secagg.live_rig import Feeder

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from lowmere.core.protocol.live_sum.epoch import SumPlan
-from lowmere.core.protocol.live_sum.messages import Deal, Report, StockQuery, TickAnswer, TickEntry
+from lowmere.core.protocol.live_sum.messages import StockQuery
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, TickAnswer, TickEntry
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM

@@ -17,7 +17,7 @@ from lowmere.cli.main import app
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.messages import Report
+from lowmere.core.protocol.live_sum.polled.messages import Report
 from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
 from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError

@@ -16,7 +16,7 @@ from lowmere.client.dials import Dials
 from lowmere.client.silence import SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
-from lowmere.core.protocol.live_sum.messages import Poll
+from lowmere.core.protocol.live_sum.polled.messages import Poll
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)

@@ -18,7 +18,8 @@ from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.messages import Report, Stock, StockSketch, TickAnswer
+from lowmere.core.protocol.live_sum.messages import StockSketch
+from lowmere.core.protocol.live_sum.polled.messages import Report, Stock, TickAnswer
 from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,

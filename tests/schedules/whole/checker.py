@@ -10,7 +10,8 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol import messages
-from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickEntry
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.live_sum.polled.messages import TickEntry
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.records import Decided, Evidence, Opened
 from lowmere.core.secagg.live.shares import Entry

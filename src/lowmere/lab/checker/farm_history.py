@@ -9,7 +9,8 @@ from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.live_sum.messages import Deal, Report, Stock, StockQuery, StockSketch, TickEntry
+from lowmere.core.protocol.live_sum.messages import StockQuery, StockSketch
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     Check,

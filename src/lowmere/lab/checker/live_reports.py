@@ -11,17 +11,8 @@ import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from lowmere.core.protocol.live_sum.messages import (
-    Deal,
-    LiveFromFarm,
-    LiveToFarm,
-    Report,
-    Stock,
-    StockQuery,
-    StockSketch,
-    TickAnswer,
-    TickEntry,
-)
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, StockQuery, StockSketch
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickAnswer, TickEntry
 from lowmere.core.secagg.live.shares import Entry, Range, Terms
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.unmasking import GROUPS, PRIME, Unmasker, shows_through, stream

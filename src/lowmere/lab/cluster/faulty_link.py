@@ -8,7 +8,8 @@ from functools import partial
 from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.protocol.live_sum.messages import LiveToFarm, Report
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
+from lowmere.core.protocol.live_sum.polled.messages import Report
 from lowmere.core.protocol.messages import (
     FromFarm,
     Hello,

@@ -28,7 +28,7 @@ from msgspec import Struct
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
-from lowmere.core.protocol.live_sum.messages import Poll, Report, TickAnswer, TickEntry
+from lowmere.core.protocol.live_sum.polled.messages import Poll, Report, TickAnswer, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     FromFarm,

@@ -10,22 +10,35 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.protocol.live_sum.messages import (
-    JUST_BEYOND,
     STOCKS_PER_QUERY,
-    Deal,
     LiveToFarm,
     PassedSeeds,
     Ready,
-    Report,
     StockQuery,
     StockSketch,
+)
+from lowmere.core.protocol.live_sum.polled.messages import (
+    AddTick,
+    Deal,
+    Numbered,
+    Report,
+    SketchStocks,
+    StockSketches,
     TickAnswer,
     TickEntry,
+    TickSum,
 )
 from lowmere.core.protocol.relay.machine import Relays
-from lowmere.core.protocol.relay.messages import AddTick, Numbered, SketchStocks, StockSketches, TickSum
 from lowmere.core.secagg.live.aggregator import Batch, Offer, agreed, opened
-from lowmere.core.secagg.live.shares import STOCKS_PER_FARM, Entry, Range, Seat, SharedPads, Terms
+from lowmere.core.secagg.live.shares import (
+    JUST_BEYOND,
+    STOCKS_PER_FARM,
+    Entry,
+    Range,
+    Seat,
+    SharedPads,
+    Terms,
+)
 from lowmere.core.secagg.live.values import (
     MOST_NOISE,
     NOT_COUNTED,

@@ -10,25 +10,25 @@ import numpy as np
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import (
-    BEYOND,
-    JUST_BEYOND,
-    MAX_EPOCHS,
-    Deal,
     LiveFromFarm,
     LiveToFarm,
     PassedSeeds,
-    Poll,
     Ready,
-    Report,
-    Stock,
     StockQuery,
     StockSketch,
-    TickAnswer,
-    TickEntry,
 )
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Poll, Report, Stock, TickAnswer, TickEntry
 from lowmere.core.secagg.live.client import Dither, Entropy, Pads
 from lowmere.core.secagg.live.keeper import Keeper, NoiseWords
-from lowmere.core.secagg.live.shares import NONCE_BYTES, PadShares, Seat, Terms
+from lowmere.core.secagg.live.shares import (
+    BEYOND,
+    JUST_BEYOND,
+    MAX_EPOCHS,
+    NONCE_BYTES,
+    PadShares,
+    Seat,
+    Terms,
+)
 from lowmere.core.secagg.live.values import (
     FAR_BEYOND,
     FAR_BEYOND_S,

@@ -10,26 +10,20 @@ from collections.abc import Callable
 
 from lowmere.core.protocol.live_sum.deal_window import QUEUE_S, DealWindow
 from lowmere.core.protocol.live_sum.epoch import BATCH_WAIT_S, Epoch, SumPlan
-from lowmere.core.protocol.live_sum.messages import (
-    LiveFromFarm,
-    LiveToFarm,
-    Poll,
-    Ready,
-    Report,
-    Stock,
-    StockSketch,
-    TickAnswer,
-)
-from lowmere.core.protocol.relay.machine import LOCAL, Relays
-from lowmere.core.protocol.relay.messages import (
-    FromRelay,
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready, StockSketch
+from lowmere.core.protocol.live_sum.polled.messages import (
     HeldStocks,
     HoldStocks,
+    Poll,
+    Report,
     Reports,
+    Stock,
     StockSketches,
+    TickAnswer,
     TickSum,
-    ToRelay,
 )
+from lowmere.core.protocol.relay.machine import LOCAL, Relays
+from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM, draw_keepers
 from lowmere.core.secagg.live.aggregator import MOST_SPAN_KW
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, Seat, Terms

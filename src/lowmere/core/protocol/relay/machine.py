@@ -4,22 +4,25 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.live_sum.messages import Report, Stock
+from lowmere.core.protocol.live_sum.polled.messages import (
+    AddTick,
+    HeldStocks,
+    HoldStocks,
+    Report,
+    Reports,
+    SketchStocks,
+    Stock,
+    StockSketches,
+    TickSum,
+)
 from lowmere.core.protocol.messages import Check, MaskedShare, Reason
 from lowmere.core.protocol.relay.messages import (
     AddShares,
-    AddTick,
     FromRelay,
     Held,
     HeldShares,
-    HeldStocks,
     HoldShares,
-    HoldStocks,
     PartialSum,
-    Reports,
-    SketchStocks,
-    StockSketches,
-    TickSum,
     ToRelay,
 )
 from lowmere.core.protocol.summing import sum_context

@@ -1,22 +1,23 @@
-"""What a feeder's owner and a relay say to each other about the shares that the relay holds.
+"""What a feeder's owner and a relay say to each other about its secure sums.
 
     each check     HoldShares   ->  HeldShares      all of each farm's answer, but for its masked words
                    AddShares    ->  PartialSum      once with the challenge; again if any farm is left out
-    each epoch     HoldStocks   ->  HeldStocks
-                   SketchStocks ->  StockSketches   for each batch
-    each tick                       Reports
-                   AddTick      ->  TickSum
+    each owner     Resume       ->  LastAsked
+    each tick      Asking
 
-The owner takes each share from the first relay that tells of it, and asks only that relay about it. So none
-counts twice. A relay never replaces a share, and none moves to another, so none changes after a challenge.
+The owner takes each share of a check from the first relay that tells of it, and asks only that relay about
+it. So none counts twice. A relay never replaces a share, and none moves to another, so none changes after a
+challenge.
 """
 
-from typing import NamedTuple
+from typing import Annotated
+
+from msgspec import Meta
 
 from lowmere.core.protocol.codec import Message
-from lowmere.core.protocol.live_sum.messages import Report, Stock
+from lowmere.core.protocol.live_sum.polled.messages import PolledFromRelay, PolledToRelay, Report, Stock
 from lowmere.core.protocol.messages import Check, MaskedShare, Reason
-from lowmere.core.secagg.live.shares import Entry, Range, Terms
+from lowmere.core.secagg.live.shares import Tick
 
 Held = MaskedShare | Stock | Report  # the messages of farms that a relay does not simply pass on
 
@@ -54,70 +55,25 @@ class PartialSum(Message, frozen=True):
     sketches: bytes  # farm x OWN_WORDS
 
 
-class HoldStocks(Message, frozen=True):
-    """Hold stocks for these epochs, and drop those of any other."""
-
-    number: int  # rises with each change
-    epochs: tuple[Terms, ...]
+class Resume(Message, frozen=True):
+    """A new owner's question: which tick of the live sum was last put to the keepers?"""
 
 
-class HeldStocks(Message, frozen=True):
-    """Farms' stocks, less the masked words, which the relay holds."""
+class LastAsked(Message, frozen=True):
+    """A relay's answer to `Resume`. By then it passes on nothing from an earlier owner."""
 
-    stocks: list[tuple[str, Stock]]
-
-
-class Numbered(NamedTuple):
-    """One of a relay's stocks, with what the owner knows of it."""
-
-    number: int
-    site_id: str
-    name: int
-    range: Range
-    section: int
+    tick: Annotated[int, Meta(ge=0, lt=2**39)]  # so that later ticks still fit a `Tick`
 
 
-class SketchStocks(Message, frozen=True):
-    """Asks for the sketches of the relay's stocks in the batch that is numbered from `first`."""
+class Asking(Message, frozen=True):
+    """Goes to every relay before a tick's entry goes to the keepers."""
 
-    epoch: int
-    first: int
-    challenge: int
-    stocks: list[Numbered]
-
-
-class StockSketches(Message, frozen=True):
-    """A relay's answer to `SketchStocks`."""
-
-    epoch: int
-    first: int
-    sketches: bytes  # stock x OWN_WORDS
-
-
-class Reports(Message, frozen=True):
-    """Farms' reports, in the order that they came."""
-
-    reports: list[tuple[str, Report]]
-
-
-class AddTick(Message, frozen=True):
-    """Asks for the total of those of an entry's reports whose stocks the relay holds."""
-
-    epoch: int
-    entry: Entry
-
-
-class TickSum(Message, frozen=True):
-    """A relay's answer to `AddTick`. The keepers' shares still hide it."""
-
-    epoch: int
-    tick: int
-    totals: list[int]  # by section, up to the highest that it holds
+    tick: Tick
 
 
 RoundToRelay = HoldShares | AddShares
-LiveToRelay = HoldStocks | SketchStocks | AddTick
-ToRelay = RoundToRelay | LiveToRelay
+TickToRelay = Resume | Asking
+ToRelay = RoundToRelay | TickToRelay | PolledToRelay
 RoundFromRelay = HeldShares | PartialSum
-LiveFromRelay = HeldStocks | StockSketches | Reports | TickSum
+LiveFromRelay = LastAsked | PolledFromRelay
 FromRelay = RoundFromRelay | LiveFromRelay

@@ -25,14 +25,23 @@ from lowmere.core.secagg.ranges import MAX_CONNECTION_KW, Integers
 
 EPOCH_TICKS = 384  # an hour, and four minutes in which to deal the next
 SHAPE = Shape(EPOCH_TICKS, 2, BITS)
+MAX_EPOCHS = 3  # that a farm holds at once: the one in use, the next, and one that has just replaced that
+SLOT_BYTES = 4 * BITS  # of the replicas' share of one pad
+TAG_BYTES = 8  # A guess can only be tried at the owner, and passes once in 2 ** 64.
 SEAL_BYTES = 32
 NONCE_BYTES = 16
 PASSED_BYTES = 16  # one seed, as a keeper passes it on to a fellow
 MAX_SECTIONS = 256
 STOCKS_PER_FARM = 6  # in one epoch; it needs another after each restart
+# What a farm tells while its load is beyond its connection: the second if that has lately been FAR_BEYOND.
+JUST_BEYOND, BEYOND = 1, 4
 _CARRIED = TOP_LEVEL + 1  # the bit that marks a carried report's cipher in an entry
 
 Tick = Annotated[int, Meta(ge=0, lt=2**40)]
+StockName = Annotated[int, Meta(ge=0, lt=2**32)]
+Word = Annotated[int, Meta(ge=0, lt=P)]
+Cipher = Annotated[int, Meta(ge=0, le=TOP_LEVEL)]
+Beyond = Annotated[int, Meta(ge=0, le=BEYOND)]
 Nonce = Annotated[bytes, Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 _Kilowatts = Annotated[int, Meta(ge=-MAX_CONNECTION_KW, le=MAX_CONNECTION_KW)]
 
