@@ -11,7 +11,8 @@ import numpy as np
 
 from benchmarks.at_scale.records import Columns, Records
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.live_sum.messages import Deal, Stock, StockQuery, TickEntry
+from lowmere.core.protocol.live_sum.messages import StockQuery
+from lowmere.core.protocol.live_sum.polled.messages import Deal, Stock, TickEntry
 from lowmere.core.secagg.live.values import NOISE_WORDS, TOP_LEVEL
 
 NO_NOISE = np.full(NOISE_WORDS, 2**30)  # the middle of each word's range
