@@ -51,7 +51,7 @@ class Substation:
             live, now_s = self.scene.owner.feedback, self.scene.clock.now_s()
             for meter_id, part in parts_of_cap.items():
                 live.read(now_s, meter_id, now_s, part * CAP_KW + 1e-6 * (now_s % 10))
-            live.tick(now_s)
+            live.decisions(now_s)
             self.scene.clock._now_s += 5
         await self.record()
 
@@ -88,7 +88,7 @@ async def test_with_no_meter_the_draw_is_the_farms_sum_with_its_reserves_and_its
     kw[:], kw[0] = live.ranges.high_kw, np.nan
     for tick in range(92):
         live.read_sum(clock.now_s(), live_sum.tick(tick, clock.now_s(), kw))
-        live.tick(clock.now_s())
+        live.decisions(clock.now_s())
         clock._now_s += 10
     await station.record()
     now = (await station.live()).now
@@ -268,7 +268,7 @@ async def test_the_meters_reading_goes_when_the_meters_do(station):
     machine = station.scene.owner.machine
     machine.revise(replace(ROSTER, metered=False), machine.outlook)
     station.scene.owner.feedback.follow(*machine.news())
-    station.scene.owner.feedback.tick(station.scene.clock.now_s())
+    station.scene.owner.feedback.decisions(station.scene.clock.now_s())
     await station.record()
     now = (await station.live()).now
     assert (now.source, now.draw_kw, now.meters) == ("farms", None, {})

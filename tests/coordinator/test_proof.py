@@ -101,7 +101,7 @@ async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been
     kw[0] = np.nan
     for tick in range(92):
         live.read_sum(clock.now_s(), live_sum.tick(tick, clock.now_s(), kw))
-        live.tick(clock.now_s())
+        live.decisions(clock.now_s())
         clock._now_s += 10
     await station.record()
     (row,) = await rows(station.scene.store)

@@ -14,7 +14,7 @@ from lowmere.cli.farm_text import account_text
 from lowmere.core.grid.arrays import pack
 from lowmere.core.limits.bids import STEPS, Bids
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.live.controller import PAUSE_S
+from lowmere.core.live.decide import PAUSE_S
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import Ping, Pong, Signal, to_farm

@@ -12,7 +12,7 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Feeder, stored_after
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.state import CheckState, dump_state
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.farm.control_loop import SAMPLE_S
 from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
@@ -78,7 +78,7 @@ class Plant:
         sites = tuple(replace(SITE, site_id=site_id) for site_id in self.farms)
         outlook = RoundInputs(NOW, NOW, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
         state = CheckState(sold_kw=pack(np.full(DAY, FARMS * AWARD_KW)))
-        self._live = FeederController()
+        self._live = FeederLoop()
         self._live.enrol(METERS)
         self._live.follow(
             CapsInForce(Feeder("feeder", CAP_KW, sites, True, response_s), outlook),
@@ -96,7 +96,7 @@ class Plant:
             now_s = next(iter(farms)).time_s
             for meter_id in METERS:
                 self._live.read(now_s, meter_id, now_s, self.draws_kw[-1] + now_s % 2 / 1000)
-            if self._live.is_due(now_s) and (decision := self._live.tick(now_s)):
+            for _, decision in self._live.decisions(now_s) if self._live.is_due(now_s) else ():
                 for farm in farms:
                     hear(farm, signed(farm, **decision._asdict()))
             for site_id, farm in self.farms.items():

@@ -23,7 +23,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.live.checking_meters import Answer
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.core.live.recall import PastReadings
 from lowmere.core.live.record import Handover
@@ -92,7 +92,7 @@ class FeederModel:
         self.change_owner()
 
     def change_owner(self, inherits=True):
-        last, self.live, self._sum = self.live, FeederController(), None
+        last, self.live, self._sum = self.live, FeederLoop(), None
         self.live.enrol(self.enrolled)
         self.set_cap(self.cap_kw)
         self.decide()
@@ -196,9 +196,9 @@ class FeederModel:
                     self.live.read_excess(self.now_s, Answer(max(kw - reading.total_kw, 0.0)))
 
     def _signal(self):
-        if decision := self.live.tick(self.now_s, ~(self.is_cut_off | self.is_off)):
-            self.decision, self.decided_s = decision, self.now_s
-            self._signals.append((self.now_s, self.live.recipients & ~self.is_deaf, decision))
+        for farms, decision in self.live.decisions(self.now_s, ~(self.is_cut_off | self.is_off)):
+            self.recipients, self.decision, self.decided_s = farms, decision, self.now_s
+            self._signals.append((self.now_s, farms & ~self.is_deaf, decision))
 
     @property
     def status(self):
@@ -224,6 +224,11 @@ class FeederModel:
             np.reshape(each[:whole], (-1, 900)).mean(1) for each in (self.draws_kw, self.caps_kw)
         )
         return (draws_kw / caps_kw).max()
+
+
+def decided(loop, now_s):
+    """The next decision of a loop with no branches, for all of its farms; None if it has none."""
+    return next((decision for _, decision in loop.decisions(now_s)), None)
 
 
 def longest_over_s(draws, level=1.0):

@@ -8,7 +8,7 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
-from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, sound
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, decided, sound
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
 MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
@@ -210,7 +210,7 @@ def test_sound_meters_raise_no_alarm_on_steady_spiky_or_exporting_feeders(
     for second in range(3, seconds, period_s):
         for name, gain, noise, lag in zip(BOTH, (0.99, 1.01), noises, (0, 3), strict=True):
             live.read(second, name, second, draw_kw[second - lag] * rng.normal(gain, noise))
-        assert live.tick(second).releases_awards and not live.status(second).alarms
+        assert decided(live, second).releases_awards and not live.status(second).alarms
 
 
 def test_a_new_owner_waits_a_moment_for_the_second_meter():
@@ -218,7 +218,7 @@ def test_a_new_owner_waits_a_moment_for_the_second_meter():
     live.read(now_s, "main", now_s, 980.0)
     assert not live.is_due(now_s)
     live.read(now_s + 0.5, "second", now_s + 0.5, 980.0)
-    assert live.is_due(now_s + 0.5) and live.tick(now_s + 0.5).releases_awards
+    assert live.is_due(now_s + 0.5) and decided(live, now_s + 0.5).releases_awards
 
 
 def test_late_meters_give_no_signal():

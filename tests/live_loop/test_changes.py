@@ -196,7 +196,7 @@ def measure(live, now_s, seconds, part_of_cap):
     for _ in range(seconds // 5):
         for meter_id in BOTH:
             live.read(now_s, meter_id, now_s, part_of_cap * CAP_KW + now_s % 10 / 1e3)
-        live.tick(now_s)
+        live.decisions(now_s)
         now_s += 5
     return now_s
 

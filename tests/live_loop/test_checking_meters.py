@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
-from lowmere.core.live.constraint import overload_alarm
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.constraint_log import overload_alarm
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import Compare, answer_to
@@ -15,7 +15,7 @@ from tests.live_loop.test_what_is_said import Overload
 
 @pytest.fixture(autouse=True)
 def _as_on_a_feeder_with_branches(monkeypatch):
-    monkeypatch.setattr(FeederController, "is_metered", False)
+    monkeypatch.setattr(FeederLoop, "is_metered", False)
 
 
 class Checked(FeederModel):
@@ -29,8 +29,8 @@ class Checked(FeederModel):
     def _poll(self, tick):
         super()._poll(tick)
         live, now_s = self.live, self.now_s
-        total_kw = live._sum.total_kw if (question := live.question(now_s)) else None
-        if question := question or live.question_with_no_sum(now_s):
+        asked = list(live.questions(now_s, live.state.sums[""].reading))
+        for question, total_kw in asked or [(each, None) for each in live.questions_with_no_sum(now_s)]:
             for meter_id, gain in self.gains.items():
                 readings_kw = [gain * kw for kw in self.draws_kw[-10:]]
                 told = self._answers[meter_id].answer(now_s, compare := Compare(*question), readings_kw)
@@ -100,7 +100,7 @@ def test_batteries_that_start_and_stop_make_no_sound_meter_object(delay_s):
     for turn in range(30):
         feeder.want[:] = turn % 2
         feeder.run(93)
-    assert feeder.live.findings()["import"].objected_s is None
+    assert feeder.live.state.sums[""].checking.objected_s is None
     assert set(feeder.told) <= {AlarmKind.SECOND_METER_MISSING}
 
 

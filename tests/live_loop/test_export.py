@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Branch
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.live.export import ExportController, Lease
+from lowmere.core.live.export import Exporters, Lease
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked, SentToShares
 from lowmere.core.live.ledger import Ledger
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.protocol.settings import TemporaryCap, outlook_at
 from lowmere.core.secagg.live.values import PlainSum, Ranges
 from tests.limits.coop import FEEDER, Coop, changed
@@ -23,17 +24,21 @@ BOUNDS = farm_bounds(ONE_LARGE, CheckState())
 @pytest.mark.parametrize("large_kw", [-400, 0, 1500])
 @pytest.mark.parametrize(("liar", "told_kw"), [(0, -400), (0, 1500), (1, -400), (2, 400)])
 def test_both_caps_reserve_for_any_one_liar(large_kw, liar, told_kw):
-    (export := ExportController()).follow(ONE_LARGE, CheckState())
+    export = Exporters(ONE_LARGE, CheckState())
     true_kw = np.r_[large_kw, 400.0, np.full(38, -400)]
     ranges = Ranges.of_draws(BOUNDS.floor_kw, BOUNDS.import_kw)
     reports_kw = np.where(np.arange(40) == liar, told_kw, true_kw)
     reading = PlainSum(ranges, 0.0, np.random.default_rng(0)).tick(0, 0.0, reports_kw)
-    exported = export.by_sum(0.0, reading, 5.0)
+    exported = export.measure(reading, 0, Ledger(0.0, export.steered_kw), 5.0)
     imported, _ = FarmsSum(ONE_LARGE, BOUNDS).measure(reading, 0, Ledger(0.0, BOUNDS.battery_kw), 5.0, 0.0)
     rounding_kw = 1900 / 127
     assert exported.reserve_kw == 1900
     assert exported.draw_kw + exported.reserve_kw >= -true_kw.sum() - rounding_kw
     assert imported.draw_kw + imported.reserve_kw >= true_kw.sum() - rounding_kw
+
+
+def importing(draw_kw, reserves_kw):
+    return Measurement(0.0, draw_kw, 0.0, sum(reserves_kw.values()), 0.0, 0.0, 0.0, reserves_kw=reserves_kw)
 
 
 class Owner:
@@ -87,13 +92,15 @@ def test_a_cut_in_a_branchs_charging_cuts_export_in_the_same_signal():
 
 @pytest.mark.parametrize("reserve", ["meter_excess_kw", "beyond_listings_kw"])
 def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_shows_export(reserve):
-    (export := ExportController()).follow(ONE_LARGE, CheckState())
-    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), -3100.0, {reserve: 9000.0}, 4000.0)
+    export = Exporters(ONE_LARGE, CheckState())
+    lease = export.sparing(
+        Lease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-3100.0, {reserve: 9000.0}), 4000.0
+    )
     assert lease.export_cut > 0 == lease.export_increment
 
 
 def test_absent_farms_lift_no_cut_while_the_import_cap_has_room_for_all_of_them():
-    (export := ExportController()).follow(ONE_LARGE, CheckState())
+    export = Exporters(ONE_LARGE, CheckState())
     reserves_kw = {"absent_kw": 3800.0, "guard_kw": 1900.0}
-    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), -400.0, reserves_kw, 4000.0)
+    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-400.0, reserves_kw), 4000.0)
     assert lease.export_cut > 0 == lease.export_increment

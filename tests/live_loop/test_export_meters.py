@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Branch
-from lowmere.core.limits.state import CheckState
-from lowmere.core.live.export import ExportController
+from lowmere.core.live.constraint import constraints_of
 from lowmere.core.live.export_meters import SignDispute
-from lowmere.core.live.meters import MeterReading
+from lowmere.core.live.ledger import Ledger
+from lowmere.core.live.meters import FeederMeters, MeterReading
 from lowmere.core.protocol.meter_messages import Compare, Excess, answer_to
 from lowmere.lab.fleet.folder import CapChange
 from lowmere.lab.plant.feeder_meter import SimulatedMeters
@@ -92,10 +92,10 @@ def test_a_reversed_meter_sheds_solar_under_an_alarm_and_within_the_import_cap_u
 
 
 def test_a_meter_that_seems_frozen_near_the_export_cap_leaves_no_room_for_more_export():
-    export = ExportController()
-    export.follow(sunny_under(EXPORT_KW, metered=True).feeders[0], CheckState())
-    reading = MeterReading(0.0, 0.0, -100.0, 0.0, 1, -690.0, -100.0, Bounded(-690.0, -100.0))
-    assert export.by_meters(0.0, reading, 1.0, 5.0).draw_kw >= 0.98 * EXPORT_KW
+    export, meters = constraints_of(sunny_under(EXPORT_KW, metered=True).feeders[0], b"")[-1], FeederMeters()
+    meters.look = lambda _: MeterReading(0.0, 0.0, -100.0, 0.0, 1, -690.0, -100.0, Bounded(-690.0, -100.0))
+    seen = meters.measure(0.0, export, EXPORT_KW, Ledger(0.0, export.steered_kw), 5.0)
+    assert seen.draw_kw >= 0.98 * EXPORT_KW
 
 
 @pytest.mark.slow

@@ -10,7 +10,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.reserve import guard_for
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.secagg.live.values import PlainSum, Quantity
-from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
+from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, decided, longest_over_s
 from tests.open_bugs import still_open
 
 GUARD = guard_for(FeederModel(meters=()).feeder) / CAP_KW
@@ -71,7 +71,7 @@ def decisions_for(draws_kw, export_kw):
     for tick in range(90):
         now_s, summing.ranges = feeder.now_s + 10 * tick, live.ranges
         live.read_sum(now_s, summing.tick(tick, now_s, np.array(draws_kw)))
-        decisions.append(live.tick(now_s))
+        decisions.append(decided(live, now_s))
     return decisions, live.measured(FIRST + 4).alarms
 
 
@@ -149,7 +149,7 @@ def test_an_absent_farm_is_sent_no_signal_though_it_is_connected():
     feeder = unmetered()
     feeder.is_mute[0] = True
     feeder.run(90)
-    assert not feeder.live.recipients[0] and feeder.live.recipients[1:].all()
+    assert not feeder.recipients[0] and feeder.recipients[1:].all()
     assert feeder.power_kw[0] <= 1.01 * feeder.allowance_kw[0]
 
 
@@ -276,7 +276,9 @@ def test_an_owner_never_holds_both_a_meters_reading_and_a_sum_of_draws():
     lone = FeederModel(meters=BOTH[:1]).live
     lone.read(now_s, "main", now_s, 777.0)
     assert (
-        lone.ranges.quantity == Quantity.DRAW and lone.status(now_s).draw_kw is None and not lone.tick(now_s)
+        lone.ranges.quantity == Quantity.DRAW
+        and lone.status(now_s).draw_kw is None
+        and not lone.decisions(now_s)
     )
     metered = FeederModel().live
     metered.read_sum(now_s, PlainSum(lone.ranges, 0.0, rng).tick(0, now_s, np.full(20, 30.0)))

@@ -244,7 +244,7 @@ def test_a_test_whose_sums_stop_does_not_go_on_taking_low_meters_at_their_word(a
     feeder.want[:] = 1
     while not feeder.status.is_doubted:
         feeder.run(1)
-    while not feeder.live._meters.gain_check._test:  # Gross meters are taken at their word each hour.
+    while not feeder.live.state.meters.gain_check._test:  # Gross meters are taken at their word each hour.
         feeder.run(1)
     feeder.run(after_s + 1)
     feeder.is_mute[:] = True

@@ -32,7 +32,8 @@ def highest(held):
 # Each with what of it must be the same under the next owner.
 HANDED_OVER = {
     "CheckingMeters": {"_excesses": highest, "_shortfalls": highest, "objected_s": same, "confirmed": same},
-    "ExportController": {"_unlisted": set, "_sheds_in": same},
+    "CheckedSum": {"unlisted": set},
+    "ConstraintState": {"sheds_in": same},
     "FeederMeterMonitor": {
         "_under": lambda part: part > 0.5,
         "_left_behind_s": lambda at_s: at_s < np.inf,
@@ -53,34 +54,31 @@ AT_LEAST = {"Regulator": ("_ahead", "_surely_ahead")}  # The next owner may coun
 NOT_HANDED_OVER = {
     "It holds other objects, whose own fields are listed": """
         ConstraintLog: means _over _heading_over _latest
-        ExportController: dispute _regulator _ledger
-        FeederController: responses log _sums _ledger _recall _meters _regulator _checking _beyond
-        FeederLoop: _branches _export _export_log _removed
         FeederMeters: gain_check lag
+        CheckedSum: checking recall
+        ConstraintState: log regulator
+        FeederLoop: state _leases responses
+        LoopState: *
         Regulator: _cuts _discharges
     """,
     "The next owner gets it from the store, from its clock's judge, or from farms' stored reports": """
-        ConstraintLog: name clock_error_s _kind _branch_id
-        ExportController: _steered_kw _rating_kw _carried_kw _stated cap_kw _hidden_kw _farms _unleased_kw
-        ExportController: _is_needed _shared_kw _absent_kw _above_share_kw
+        Exporters: *
+        FeederLoop: constraints site_ids meters_branch _caps _merge_state _ranges _clock
         FarmsSum: *
-        FeederController: site_ids branch _possible _feeder _merge_state _cap_kw _sold_kw _allowance_kw
-        FeederController: _ranges _battery_kw _connection_kw
-        FeederLoop: _caps _sections meters_branch
         FeederMeters: enrolled
-        IntervalMeans: is_witnessed
         ResponseTimes: *
     """,
     "The next owner asks the meters for it again": "ConstraintLog: _recalled",
     "It starts at its worst": """
-        ExportController: _granted_kw _used _ended
+        GrantedCharging: *
+        Leases: *
         Ledger: *
     """,
     "It is of the last readings or the last signal, and no signal is sent without new readings": """
         CheckingMeters: _answers
+        CheckedSum: reading flows
         ConstraintLog: _has_no_sum
-        FeederController: recipients _sum _summed_flows _sent _has_new_reading _known_s
-        FeederLoop: _export_steering is_urgent _has_new_reading _sum
+        FeederLoop: is_urgent _has_new_reading _ticked_s
         FeederMeterMonitor: arrived_s _changed_s _unusable_s _unusable_as _recent _period_s _compared_s
         FeederMeterMonitor: measured_s kw
         FeederMeters: _charging reading arrived_s
@@ -108,7 +106,7 @@ NOT_HANDED_OVER = {
     "It only times an alarm, and the last owner's alarms stand until this one has had that time": """
         CheckingMeters: _excess_spells_s _first_asked_s _asked_s
         FarmsBeyond: *
-        FeederController: _began_s
+        FeederLoop: _began_s
         FeederMeters: _sound_s
     """,
     "It is kept by the meter's own program": "PastReadings: *",
@@ -177,7 +175,7 @@ def objecting():
 
 def disputed():
     case = checked("export", 600, (600,))
-    case.loop._export.dispute.exports_until_s = case.loop._export.dispute.refuted_until_s = case.now_s + 30
+    case.loop.state.dispute.exports_until_s = case.loop.state.dispute.refuted_until_s = case.now_s + 30
     return case
 
 
@@ -256,5 +254,5 @@ def test_the_next_owner_allows_for_a_delay_that_is_too_short_for_an_alarm():
     for turn in range(8):
         feeder.want[:] = turn % 2
         feeder.run(95)
-    allowed_s = feeder.live.findings()["import"].allowed_s
-    assert feeder.change_owner().live.findings()["import"].allowed_s == allowed_s >= 10
+    allowed_s = feeder.live.state.meters.lag.allowed_s
+    assert feeder.change_owner().live.state.meters.lag.allowed_s == allowed_s >= 10

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from lowmere.alarms import AlarmKind
-from lowmere.core.live.constraint import overload_alarm
+from lowmere.core.live.constraint_log import overload_alarm
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
 from tests.live_loop.test_what_is_said import Overload
 

@@ -11,7 +11,7 @@ from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.messages import Pong, to_farm
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, RESYNC_S, SignalReceiver, sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import WHOLE
-from tests.live_loop.feeder_model import BOTH, FeederModel
+from tests.live_loop.feeder_model import BOTH, FeederModel, decided
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 FENCE, AHEAD_S = 70, 5000.0  # The owner's uptime is this far ahead of the farm's.
@@ -142,4 +142,4 @@ def test_the_owner_counts_an_increment_that_farms_count_because_a_readings_age_i
         feeder.run(1)
     for name in BOTH:  # Sent as 5 s old, which is the response time after the last increment, less 0.1 s.
         feeder.live.read(feeder.decided_s + 9.9, name, feeder.decided_s + 5.5, 650.0)
-    assert feeder.decision.increment > 0.25 and feeder.live.tick(feeder.decided_s + 9.9).increment < 0.02
+    assert feeder.decision.increment > 0.25 and decided(feeder.live, feeder.decided_s + 9.9).increment < 0.02

@@ -6,7 +6,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.site import Battery, Branch, Feeder, Site
 from lowmere.core.live.checking_meters import Answer
-from lowmere.core.live.constraint import overload_alarm
+from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.protocol.meter_messages import Compare, answer_to

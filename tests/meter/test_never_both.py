@@ -130,7 +130,10 @@ async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap()
     running.cancel()
     answers = {answer_to(rig.told[-1], kw) for kw in (0, 500, 999, 1001, 5000)}
     assert answers == {Excess(0), Excess(0, None, 1)}
-    assert rig.live_sum.read_excess(Excess(0, None, 1), "0") and rig.feedback.log.is_over
+    assert (
+        rig.live_sum.read_excess(Excess(0, None, 1), "0")
+        and rig.feedback.state.constraints["import"].log.is_over
+    )
 
 
 def test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_lacked_it():

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from lowmere.core.limits.constraint import ConstraintCheck
 from lowmere.core.limits.reserve import Reserve
 from lowmere.core.live import farms_sum
-from lowmere.core.live.controller import FeederController
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol import signal
 from lowmere.core.protocol.farm import active_limits, battery_controller
 from lowmere.core.protocol.farm.active_limits import LimitSelector
@@ -289,14 +289,15 @@ def a_farm_pings_only_its_first_owner(needs_sync, receiver, uptime_s):
     return receiver._sync is None
 
 
-@around(FeederController, "tick", "TWO_METERS:", live=True)
-def one_meter_releases_the_awards(tick, *arguments):
-    return (decision := tick(*arguments)) and decision._replace(releases_awards=True)
+@around(FeederLoop, "decisions", "TWO_METERS:", live=True)
+def one_meter_releases_the_awards(decisions, *arguments):
+    return [(farms, each._replace(releases_awards=True)) for farms, each in decisions(*arguments)]
 
 
-@around(FeederController, "tick", "INCREMENT:", live=True)
-def increments_are_too_large(tick, *arguments):
-    return (decision := tick(*arguments)) and decision._replace(increment=min(1.3 * decision.increment, 1.0))
+@around(FeederLoop, "decisions", "INCREMENT:", live=True)
+def increments_are_too_large(decisions, *arguments):
+    signals = decisions(*arguments)
+    return [(farms, each._replace(increment=min(1.3 * each.increment, 1.0))) for farms, each in signals]
 
 
 @around(farms_sum.FarmsSum, "measure", "INCREMENT:", live=True)

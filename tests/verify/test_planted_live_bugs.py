@@ -18,7 +18,7 @@ from tests.verify.test_planted_bugs import Bug, copy_source, flat_fleet, simulat
 
 pytestmark = pytest.mark.cluster
 
-CONTROLLER, FARM = "core/live/controller.py", "core/protocol/farm/battery_controller.py"
+CONTROLLER, FARM = "core/live/feeder_loop.py", "core/protocol/farm/battery_controller.py"
 KEEPER, EPOCH = "core/secagg/live/keeper.py", "core/protocol/live_sum/epoch.py"
 STEPPING = "verdict = turn(state,"
 HOSTILE = flat_fleet().site_ids[0]

@@ -57,12 +57,13 @@ def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_su
 
 def _doubt_floors_twice(sums, reading, *rest, measure=FarmsSum.measure):
     seen, reserves_kw = measure(sums, reading, *rest)
-    return seen._replace(unsure_kw=seen.unsure_kw + float(sums._bounds.lifted_kw.sum())), reserves_kw
+    return seen._replace(unsure_kw=seen.unsure_kw + float(sums.bounds.lifted_kw.sum())), reserves_kw
 
 
 def _lease_only_by_two_meters(loop, *rest, decisions=FeederLoop.decisions):
     signals, ended = decisions(loop, *rest), Lease(1.0, 0.0, 0.0)._asdict()
-    return [(to, each._replace(**ended) if loop._meters.reading.meters < 2 else each) for to, each in signals]
+    meters = loop.state.meters
+    return [(to, each._replace(**ended) if meters.reading.meters < 2 else each) for to, each in signals]
 
 
 def _alarm_only_for_the_import(status, alarm=draw_records.overload_alarm):

@@ -20,7 +20,6 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
 from lowmere.core.live.regulator import Measurement
-from lowmere.core.live.sent import Sent
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
@@ -96,14 +95,14 @@ class CheckingMeters:
         """Note that the meters are asked something. Their silence shows nothing otherwise."""
         self._first_asked_s, self._asked_s = min(self._first_asked_s, now_s), now_s
 
-    def about_sum(self, now_s: float, asked: Question, sent: Sent, meters: int) -> Question:
+    def about_sum(self, now_s: float, asked: Question, seen: Measurement, meters: int) -> Question:
         """A question about the caps, with what so many meters are asked about the sum of the last signal."""
-        reserve_kw = sum(sent.reserves_kw.values()) - sent.reserves_kw.get("meter_excess_kw", 0.0)
-        counted_kw, unguarded_kw = float(sent.seen.draw_kw + reserve_kw), None
+        reserve_kw = sum(seen.reserves_kw.values()) - seen.reserves_kw.get("meter_excess_kw", 0.0)
+        counted_kw, unguarded_kw = float(seen.draw_kw + reserve_kw), None
         if meters >= METERS_NEEDED and not self.is_doubted(now_s):
-            slack_kw = tolerated_kw(asked.caps_kw[0], sent.seen.noise_kw)
-            unguarded_kw = float(counted_kw - sent.reserves_kw.get("guard_kw", 0.0) + slack_kw)
-        return asked._replace(allowed_kw=counted_kw + float(sent.freed_kw), unguarded_kw=unguarded_kw)
+            slack_kw = tolerated_kw(asked.caps_kw[0], seen.noise_kw)
+            unguarded_kw = float(counted_kw - seen.reserves_kw.get("guard_kw", 0.0) + slack_kw)
+        return asked._replace(allowed_kw=counted_kw + float(seen.freed_kw), unguarded_kw=unguarded_kw)
 
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""

@@ -1,249 +1,106 @@
-"""What is recorded of each cap, and its alarms. A feeder's import, its branches and its export are alike.
+"""A constraint: a cap by time on the summed flow of some farms, in one direction.
 
-An alarm goes by the measured figure, so a reserve alone raises none. Its words go by the bounds.
+A feeder has one on its import, one on each branch's import, and perhaps one on its export. They are worked
+out from the roster, the last round and the operator's caps, so a new owner gets the same ones.
 """
 
-import math
-from collections.abc import Iterator
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
-from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import pack
-from lowmere.core.grid.bounded import Bounded, verdict_of
-from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
-from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
-from lowmere.core.limits.alarms import slot_in_words
-from lowmere.core.live.interface import Measured
-from lowmere.core.live.means import LONGEST_STEP_S, Flow, IntervalMeans, Intervals, LatestSums, last_hour
-from lowmere.core.live.meter_monitor import MOST_DRAW, SILENT_S
-from lowmere.core.live.meters import RELEARN_S
-from lowmere.core.live.record import Handover
-from lowmere.core.live.regulator import Measurement
-from lowmere.core.live.running_mean import RunningMean
-from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, ConstraintStatus, Source
-
-LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
-SEVERITY = "under", "may_be_over", "over"
+from lowmere.core.grid.arrays import Bools, Floats
+from lowmere.core.grid.bounded import Bounded
+from lowmere.core.grid.site import DAY, Branch, Feeder
+from lowmere.core.grid.tariff import RoundInputs, caps_kw
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.reserve import live_limits
+from lowmere.core.limits.state import load_state
+from lowmere.core.live.export import Exporters
+from lowmere.core.live.farms_sum import FarmsSum
+from lowmere.core.live.meter_monitor import MOST_DRAW
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, constraint_name
 
 
-class Spell:
-    """For how long something has held at every reading. A short silence neither ends nor adds to that."""
+class Constraint(NamedTuple):
+    """One cap. Its flow is positive in its own direction."""
 
-    def __init__(self) -> None:
-        self._since_s, self.read_s = math.inf, -math.inf
-
-    def note(self, now_s: float, holds: bool) -> None:
-        """Take whether it holds at this reading."""
-        self._since_s, self.read_s = now_s - self.lasted_s(now_s) if holds else math.inf, now_s
-
-    def inherit(self, now_s: float, lasted_s: float) -> None:
-        """Go on from the last owner's count, unless this one has had a reading."""
-        if lasted_s and self.read_s == -math.inf:
-            self._since_s, self.read_s = now_s - lasted_s, now_s
-
-    def end(self) -> None:
-        """End it without a reading."""
-        self._since_s = math.inf
+    kind: ConstraintKind
+    branch_id: str  # where it is measured; empty for the feeder's head
+    parent: str  # the name of the next constraint above it in that direction, if there is one
+    members: Bools  # by installed farm
+    nominal_kw: float  # its cap at times with no other
+    steered_kw: Floats  # by member: its battery's kW, or the export connection of a farm that can curtail
+    possible: Bounded  # what the flow can be at all
+    sums: FarmsSum  # which reads a live sum of the members' draws
+    exporters: Exporters | None = None  # only under a cap on export
+    # By slot: the cap, the room that the last round sold, and the most charging that needs no grant.
+    caps_kw: Sequence[float] = (0.0,) * DAY
+    sold_kw: Sequence[float] = (0.0,) * DAY
+    allowance_kw: Sequence[float] = (0.0,) * DAY
 
     @property
-    def holds(self) -> bool:
-        """Whether it held at the last reading."""
-        return self._since_s < math.inf
-
-    def lasted_s(self, now_s: float) -> float:
-        """Its length so far."""
-        until_s = min(now_s, self.read_s + SILENT_S)
-        return max(until_s - self._since_s, 0.0) if now_s - self.read_s < RELEARN_S else 0.0
-
-
-class ConstraintLog:
-    """Takes every reading of the flow under one cap, whether or not that is being steered."""
-
-    def __init__(self, kind: ConstraintKind, branch_id: str = "") -> None:
-        self.means, self._kind, self._branch_id = IntervalMeans(), kind, branch_id
-        self.name = ConstraintStatus(kind, branch_id, 0.0).name
-        self._over, self._heading_over = Spell(), Spell()
-        self._latest, self._has_no_sum = LatestSums(), False
-        self._recalled = IntervalMeans()  # the meters' own mean after a gap, and the readings since
-        self.clock_error_s = 0.0  # So much of each interval's readings may belong to another.
-
-    def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
-        """Take a reading. `possible` is what the flow can be at all."""
-        self._latest.note(now_s, flow)
-        if self.clock_error_s:
-            flow = flow._replace(bounds=flow.bounds.with_gap(self.clock_error_s / INTERVAL_S, possible))
-        self.means.note(now_s, flow, cap_kw, possible)
-        if self._recalled.intervals:
-            self._note_recalled(now_s, flow, cap_kw, possible)
-        is_alarm = self._over.lasted_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
-        self._over.note(now_s, flow.sure_kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw)
-        running = self._running_mean(now_s, flow, cap_kw)
-        self._heading_over.note(now_s, bool(running and running.is_heading_over))
-        self._has_no_sum = False
-
-    def recall(self, intervals: Intervals) -> None:
-        """Take the meters' own mean of this interval so far, which includes time that no owner saw."""
-        self._recalled = IntervalMeans()
-        for interval, each in intervals.items():  # As with readings, the higher meter's is the measured mean.
-            self._recalled.add(interval, each._replace(mean_kw=each.most_kw))
-
-    def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
-        """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
-        interval, recalled = int(now_s // INTERVAL_S), self._recalled.intervals
-        if interval in recalled:
-            self._recalled.note(now_s, flow, cap_kw, possible)
-        whole, read = recalled.get(interval), self.means.intervals.get(interval)
-        if not whole:  # The interval has ended, or the clock was set back.
-            recalled.clear()
-        elif read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
-            untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
-            self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
-
-    def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
-        interval = int(now_s // INTERVAL_S)
-        so_far, whole = self.means.intervals.get(interval), self._recalled.intervals.get(interval)
-        if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
-            so_far = whole
-        if not (flow and so_far):
-            return None
-        return RunningMean(so_far, flow, cap_kw, (interval + 1) * INTERVAL_S - now_s)
-
-    def with_clock_error(self, seen: Measurement, cap_kw: float) -> Measurement:
-        """Allow for the true interval having seconds at the cap, in place of idle ones in this clock's."""
-        misdated_kw_s = min(self.clock_error_s, MAX_SKEW_S) * cap_kw
-        return seen._replace(unmeasured_kw_s=seen.unmeasured_kw_s + misdated_kw_s)
-
-    def note_with_no_sum(self, now_s: float, told: Flow, cap_kw: float, possible: Bounded) -> None:
-        """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""
-        if told.kw > cap_kw:
-            self.note(now_s, told, cap_kw, possible)
-            self._has_no_sum = True
-        elif self._has_no_sum:
-            self._over.end()
-            self._heading_over.end()
-
-    def inherit(self, now_s: float, last: Handover) -> None:
-        """Take over what the last owner measured."""
-        for interval, measured in sorted(last.intervals.get(self.name, {}).items()):
-            self.means.add(interval, measured)
-        for status in last.status.constraints:
-            if status.name == self.name:
-                self._over.inherit(now_s, status.over_cap_s)
-                self._heading_over.inherit(now_s, status.heading_over_s)
+    def name(self) -> str:
+        """As in the month's proof."""
+        return constraint_name(self.kind, self.branch_id)
 
     @property
-    def is_over(self) -> bool:
-        """Whether the last reading was over the cap."""
-        return self._over.holds
+    def side(self) -> int:
+        """1 for import, and -1 for export."""
+        return -1 if self.exporters else 1
 
-    def notices(self) -> tuple[Alarm, ...]:
-        """One if the owner's clock is in doubt."""
-        text = "its owner's clock is not within seconds of the others', so it keeps lower caps for longer"
-        return (Alarm(AlarmKind.CLOCKS_DIFFER, text),) if self.clock_error_s else ()
+    @property
+    def farms(self) -> tuple[Sequence[str], bytes]:
+        """Its members and their kW. A lease or a sum counts only while these stay the same."""
+        return self.sums.bounds.site_ids, self.steered_kw.tobytes()
 
-    def status(
-        self, now_s: float, flow: Flow | None, cap_kw: float, source: Source, steering: tuple[bool, float]
-    ) -> ConstraintStatus:
-        """With `flow` as its fresh reading. `steering` is whether it binds, and what is reserved of it."""
-        bounds = flow.bounds_alone if flow else None
-        verdict = verdict_of(bounds, cap_kw)
-        is_noise = flow and flow.noise_kw and verdict == "may_be_over"
-        mean = self._latest.mean_under(cap_kw) if is_noise else None
-        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, cap_kw)
-        is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
-        last = self.means.intervals.get(int(max(self._over.read_s, 0.0) // INTERVAL_S) - 1)
-        return ConstraintStatus(
-            self._kind,
-            self._branch_id,
-            float(cap_kw),
-            float(flow.kw) if flow else None,
-            bool(steering[0]),
-            float(steering[1]),
-            least_kw=float(bounds.least) if bounds else None,
-            most_kw=float(bounds.most) if bounds else None,
-            mean_most_kw=mean[0] if mean else None,
-            mean_s=mean[1] if mean else 0.0,
-            verdict=running.verdict if running and is_by_mean else verdict,
-            last_verdict=last.verdict if last else "not_measured",
-            doubt=flow.doubt if flow else "",
-            over_cap_s=self._over.lasted_s(now_s),
-            source=source,
-            interval_mean_kw=float(running.so_far.mean_kw) if running else None,
-            projected_kw=running.projected_kw if running else None,
-            projected_cap_kw=running.projected_cap_kw if running else None,
-            heading_over_s=self._heading_over.lasted_s(now_s),
-            verdict_on="mean" if is_by_mean else "flow",
-            noise_kw=float(flow.noise_kw) if flow else 0.0,
-        )
+    def cap_kw(self, at_s: float) -> float:
+        """The cap in force at this time, which may be 0. All of the live loop gets it here."""
+        return self.caps_kw[slot_at(at_s)]
+
+    def under(self, outlook: RoundInputs) -> "Constraint":
+        """This constraint with the operator's caps by time."""
+        if self.exporters:
+            return self._replace(caps_kw=[self.nominal_kw] * DAY)
+        own = outlook.on_branch(self.branch_id, self.nominal_kw) if self.branch_id else outlook
+        return self._replace(caps_kw=caps_kw(own).tolist())
 
 
-def with_gap(status: ConstraintStatus, unmeasured_s: float, highest_kw: float) -> ConstraintStatus:
-    """The status, but not `under` if this interval's unmeasured time, at `highest_kw`, would breach it."""
-    if status.verdict != "under" or status.projected_kw is None or status.projected_cap_kw is None:
-        return status
-    cap_kw = status.projected_cap_kw
-    if (highest_kw - cap_kw) * unmeasured_s <= (cap_kw - status.projected_kw) * (INTERVAL_S - unmeasured_s):
-        return status
-    return replace(status, verdict="may_be_over", verdict_on="mean", unmeasured_s=unmeasured_s)
+def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
+    """The feeder's import, its branches' in the order of their sections, and then its export."""
+    found = [_on_import(feeder, merge_state, branch) for branch in (None, *feeder.branches)]
+    if feeder.export_cap_kw is not None:
+        head, exporters = found[0], Exporters(feeder, load_state(merge_state))
+        figures = feeder.export_cap_kw, exporters.steered_kw, head.possible.mirrored()
+        found.append(Constraint(EXPORT, "", "", head.members, *figures, head.sums, exporters))
+    return found
 
 
-def possible_draw(feeder: Feeder) -> Bounded:
+def _on_import(feeder: Feeder, merge_state: bytes, branch: Branch | None) -> Constraint:
+    bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
+    part, branch_id = (feeder.on_branch(branch), branch.branch_id) if branch else (feeder, "")
+    members = np.array([branch_id in ("", site.branch_id) for site in feeder.installed_sites], bool)
+    return Constraint(
+        "branch" if branch else IMPORT,
+        branch_id,
+        parent=IMPORT if branch else "",
+        members=members,
+        nominal_kw=part.cap_kw,
+        steered_kw=bounds.battery_kw,
+        possible=_possible_draw(part),
+        sums=FarmsSum(part, bounds),
+        sold_kw=sold_kw.tolist(),
+        allowance_kw=allowance_kw.tolist(),
+    )
+
+
+def _possible_draw(feeder: Feeder) -> Bounded:
     """What a feeder can draw at all: its sites' connections, or if more, what any feeder can carry."""
     sites_kw = np.reshape([site.connection_kw for site in feeder.sites], (-1, 2)).sum(0)
     import_kw, export_kw = np.maximum((1 + feeder.losses) * sites_kw, MOST_DRAW * feeder.cap_kw).tolist()
     return Bounded(-export_kw, import_kw)
 
 
-def overload_alarm(status: ConstraintStatus) -> Alarm | None:
-    """The alarm for a flow that has long been over its cap, or whose mean has long been heading over it.
-
-    Viewers get it too, so it has no figure that follows the flow.
-    """
-    long_s, text = LONG_OVER_S[status.source], f"the {'flow' if status.kind == EXPORT else 'draw'} "
-    if status.over_cap_s < long_s or (status.kw is not None and status.kw <= status.cap_kw):
-        if status.heading_over_s < long_s:
-            return None
-        text += f"so far in this quarter-hour has a mean over the cap of {status.cap_kw:.0f} kW, "
-        text += "and has not fallen enough to make up for that"
-        return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
-    text += "has been" if status.verdict == "over" else "may have been"
-    text += f" over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
-    text += ", by the farms' sum" * (status.source == "farms")
-    text += f". It is not certain, since {status.doubt}" * (status.verdict == "may_be_over")
-    return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
-
-
-def measured_before(now: int, logs: list[ConstraintLog], alarms: tuple[Alarm, ...]) -> Measured:
-    """The hour before interval `now`: the first log's means, and every log's breaches before `alarms`."""
-    breaches = tuple(each for log in logs for each in breach_alarms(log.name, log.means.intervals, now))
-    means = map(logs[0].means.intervals.get, range(now - INTERVALS_PER_HOUR, now))
-    draw_kw, cap_kw = np.transpose(
-        [each[1:3] if each and each.is_covered else (np.nan, np.nan) for each in means]
-    )
-    return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
-
-
-def breach_alarms(name: str, intervals: Intervals, now: int) -> Iterator[Alarm]:
-    """The alarms for a constraint's breaches in the hour before interval `now`."""
-    for interval, each in last_hour(intervals, now).items():
-        if each.is_breach:
-            yield breach_alarm(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.verdict == "over")
-
-
-def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_sure: bool) -> Alarm:
-    """The alarm for an interval whose measured mean was over a constraint's cap."""
-    text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
-    text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
-    text += " or more, since some readings over the cap are not in that figure" * (mean_kw <= cap_kw)
-    return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
-
-
 def slot_at(now_s: float) -> int:
     """The time of day, in intervals."""
     return int(now_s // INTERVAL_S) % DAY
-
-
-def _at(name: str) -> str:
-    return {IMPORT: "", EXPORT: "in export, "}.get(name, f"on {name}, ")

@@ -36,7 +36,7 @@ class FarmsSum:
     """Reads sums over one table of farms' bounds."""
 
     def __init__(self, feeder: Feeder, bounds: FarmBounds) -> None:
-        self._bounds = bounds
+        self.bounds, self.largest_connection_kw = bounds, float(bounds.import_kw.max(initial=0))
         self._covers_lies = feeder.guard == "connection"  # and not only a meter that reads nothing
         whole = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
         self._lowest_kw = whole.low_kw.astype(float)
@@ -53,14 +53,14 @@ class FarmsSum:
 
     def worst_draw(self, slot: int) -> WorstDraw:
         """With every farm absent. A surge is at their connections, or at what any feeder can carry."""
-        all_absent = reserve(self._bounds, np.ones(len(self._bounds.site_ids), bool), slot)
-        lasting_kw = (1 + self._bounds.losses) * (all_absent.total_kw - all_absent.guard_kw)
+        all_absent = reserve(self.bounds, np.ones(len(self.bounds.site_ids), bool), slot)
+        lasting_kw = (1 + self.bounds.losses) * (all_absent.total_kw - all_absent.guard_kw)
         return WorstDraw(self._highest_kw, min(lasting_kw, self._highest_kw))
 
     def _lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the farms that are present."""
         floors_kw = (reading.least_kw - self._lowest_kw).clip(0)
-        return (1 + self._bounds.losses) * float(floors_kw @ ~reading.absent)
+        return (1 + self.bounds.losses) * float(floors_kw @ ~reading.absent)
 
     def flows(
         self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float], cap_kw: float
@@ -72,7 +72,7 @@ class FarmsSum:
         has every absent farm at its connection, though the loop reserves for less.
         """
         is_counted, absent = reading.age != NOT_COUNTED, reading.absent
-        import_kw, low_kw = self._bounds.import_kw, reading.least_kw
+        import_kw, low_kw = self.bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
         lifted_kw = self._lifted_kw(reading)
         unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
@@ -81,7 +81,7 @@ class FarmsSum:
         if 0 < seen.draw_kw - cap_kw <= lifted_kw:
             doubt = _LIFTED
         reserved_kw = sum(reserves_kw[each] for each in _FOR_ABSENT_FARMS)
-        all_kw = (1 + self._bounds.losses) * (self._most_absent_kw - low_kw) @ absent
+        all_kw = (1 + self.bounds.losses) * (self._most_absent_kw - low_kw) @ absent
         unreserved_kw = max(float(all_kw) - reserved_kw, 0.0)
         if seen.draw_kw + seen.reserve_kw <= cap_kw and unreserved_kw:
             doubt = _ABSENT
@@ -106,21 +106,21 @@ class FarmsSum:
 
         All of it is as at the feeder's head, with losses.
         """
-        absent, with_losses = reading.absent, 1 + self._bounds.losses
+        absent, with_losses = reading.absent, 1 + self.bounds.losses
         if not self._reserved or self._reserved[0] != (slot, absent.tobytes()):
-            self._reserved = (slot, absent.tobytes()), reserve(self._bounds, absent, slot)._asdict()
+            self._reserved = (slot, absent.tobytes()), reserve(self.bounds, absent, slot)._asdict()
         unseen_kw, present_kw, granted_kw, least_kw = ledger.account(reading, response_s, self._room_kw[slot])
-        draw_kw = reading.total_kw + self._bounds.losses * abs(reading.total_kw)
+        draw_kw = reading.total_kw + self.bounds.losses * abs(reading.total_kw)
         reserves_kw = dict(self._reserved[1])
         if self._covers_lies:
-            widest_kw = (self._bounds.import_kw - reading.least_kw).max(initial=0, where=~absent)
+            widest_kw = (self.bounds.import_kw - reading.least_kw).max(initial=0, where=~absent)
             reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = told_beyond_kw(self._beyond_kw, reading)
         doubted = reading.is_doubted
         reserves_kw["doubted_kw"] = (
-            0.0 if doubted is None else float(self._bounds.usual_kw[doubted, slot].sum())
+            0.0 if doubted is None else float(self.bounds.usual_kw[doubted, slot].sum())
         )
         reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())

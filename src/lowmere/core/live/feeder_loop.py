@@ -1,11 +1,12 @@
-"""A feeder's whole live loop: a controller for its own cap, one for each branch, and one for its export.
+"""A feeder's live loop: readings of its draw go in, and signals and its status come out.
 
-Each branch is steered like a small feeder, by its own total in the live sum. The owner sends each group of
-farms the tightest of the decisions that bind it, so a farm needs only one grant for its charging.
+It runs one loop over the feeder's constraints, and `decide.py` has each decision. With two meters it steers
+by those. With fewer it steers by the live sum of the farms' own meters, plus a reserve.
+
+A pure machine. A new owner goes on from the last one's `Handover`. Times are on the feeder's clock.
 """
 
 import math
-from collections import ChainMap
 from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
@@ -16,253 +17,465 @@ from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
-from lowmere.core.limits.state import load_state
+from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import Answer, Question
-from lowmere.core.live.constraint import ConstraintLog
-from lowmere.core.live.controller import BINDS_UNDER, FeederController
-from lowmere.core.live.export import ExportController
-from lowmere.core.live.interface import CapsInForce, Decision, RoundChecked, RoundNews, SentToShares
-from lowmere.core.live.means import KEPT_INTERVALS, Flow
-from lowmere.core.live.meters import MeterFindings
+from lowmere.core.live.constraint import Constraint, constraints_of, slot_at
+from lowmere.core.live.constraint_log import ClockDoubt, measured_before, with_gap
+from lowmere.core.live.decide import Tick, decide, gap_excess_kw_s
+from lowmere.core.live.export import GrantedCharging
+from lowmere.core.live.export_meters import ExportFindings, UnlistedExport
+from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews, SentToShares
+from lowmere.core.live.leases import Leases, is_signal_due
+from lowmere.core.live.ledger import Ledger
+from lowmere.core.live.means import KEPT_INTERVALS, Flow, Intervals
+from lowmere.core.live.meter_monitor import IMPOSSIBLE
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
 from lowmere.core.live.record import Handover
-from lowmere.core.live.regulator import Measurement
-from lowmere.core.live.status import EXPORT, LiveStatus
-from lowmere.core.secagg.live.values import Quantity, SumReading
+from lowmere.core.live.regulator import PERIOD_S, Regulator, make_up_s
+from lowmere.core.live.response_time import ResponseTimes
+from lowmere.core.live.state import ConstraintState, LoopState
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, LiveStatus
+from lowmere.core.secagg.live.values import TICK_S, Quantity, Ranges, SumReading
+
+BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
+SIGNAL_SHOWN_S = 2 * PERIOD_S
+NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
+_NO_FEEDER = Feeder("", 0.0, ())  # until the roster is known
 
 
-class FeederLoop(FeederController):
-    """Steers a feeder under all of its constraints. With only its own cap, it adds nothing."""
+class FeederLoop:
+    """Measures the flow under each of a feeder's caps, keeps its interval means, and decides the signals."""
 
     def __init__(self) -> None:
-        super().__init__()
-        self._branches: dict[str, FeederController] = {}  # in the order of their sections
-        self._export: ExportController | None = None
-        self._export_log = ConstraintLog(EXPORT)
-        self._removed: dict[str, ConstraintLog] = {}  # by name. Their last intervals are still told.
-        self._export_steering = False, 0.0  # at the last signal: whether that cap bound, and its reserve
+        self.state, self._leases, self.responses = LoopState(), Leases(), ResponseTimes()
+        self.constraints = constraints_of(_NO_FEEDER, b"")
+        self.site_ids: tuple[str, ...] = ()  # the installed sites, in the order of every array by farm
+        self.meters_branch: Mapping[str, str] = {}  # by enrolled meter; empty for one at the feeder's head
         self.is_urgent = False  # An order is ending charging that leases on export count on.
         self._caps: CapsInForce | None = None
-        self._sections = np.zeros(0, np.int64)
-        self.meters_branch: Mapping[str, str] = {}  # by meter; empty for one at the feeder's head
+        self._merge_state = b""
+        self._ranges: dict[Quantity, Ranges] = {}
+        self._clock = ClockDoubt()
+        self._has_new_reading = False
+        self._began_s, self._ticked_s = math.inf, -math.inf
+        self._fit_state()
+
+    # What it is told.
 
     def follow(self, *news: RoundNews) -> None:
         """Take what the round machine has to tell, oldest first."""
-        was, logs = self._feeder, {log.name: log for log in self._logs}
-        super().follow(*news)
-        self._caps = next((each for each in reversed(news) if isinstance(each, CapsInForce)), self._caps)
-        if news and self._caps:
-            if was and was.sections != self._caps.feeder.sections:
-                self._sum = None
-            self._follow_branches(self._caps)
-            self._follow_export(self._caps.feeder)
-            for own in self._branches.values():
-                own.log = logs.get(own.log.name, own.log)
-            self._removed = {name: log for name, log in logs.items() if log not in self._present_logs}
-        if self._export and self._sent and any(isinstance(each, SentToShares) for each in news):
+        was, merge_state = self._feeder, self._merge_state
+        for each in news:
+            if isinstance(each, CapsInForce):
+                self._caps = each
+            elif isinstance(each, RoundChecked):
+                self._merge_state = each.merge_state
+        if not (news and self._caps):
+            return
+        if (was, merge_state) != (self._feeder, self._merge_state):
+            self._follow_roster(was, self._feeder)
+        self.constraints = [each.under(self._caps.outlook) for each in self.constraints]
+        if EXPORT in self._leases.sent and any(isinstance(each, SentToShares) for each in news):
             self.is_urgent = self._has_new_reading = True
 
-    def _follow_branches(self, caps: CapsInForce) -> None:
-        feeder, were = caps.feeder, self._branches
-        self._branches, self._sections = {}, np.array(feeder.sections if feeder.branches else (), np.int64)
-        self._ranges[Quantity.DRAW] = self._ranges[Quantity.DRAW]._replace(sections=self._sections)
-        for branch in feeder.branches:
-            own = self._branches[branch.branch_id] = were.get(branch.branch_id) or FeederController(branch)
-            own.branch, own.responses = branch, self.responses
-            outlook = caps.outlook.on_branch(branch.branch_id, branch.cap_kw)
-            own.follow(CapsInForce(feeder, outlook), RoundChecked(self._merge_state))
-            own.enrol(self._meters_of(branch.branch_id))
+    def _follow_roster(self, was: Feeder, feeder: Feeder) -> None:
+        """Work out the constraints again. Leases and sums over other farms or batteries no longer count."""
+        last = {each.name: each.farms for each in self.constraints}
+        self.constraints, leases = constraints_of(feeder, self._merge_state), self._leases
+        self._fit_state()
+        kept = {each.name for each in self.constraints if each.farms == last.get(each.name)}
+        leases.ledgers = {name: each for name, each in leases.ledgers.items() if name in kept}
+        leases.sent = {name: each for name, each in leases.sent.items() if name != EXPORT or name in kept}
+        if not kept >= {IMPORT, EXPORT}:
+            leases.charging = GrantedCharging(self._head.steered_kw)
+        for each in self._imports:
+            if each.name not in kept or (not each.parent and was.sections != feeder.sections):
+                self.state.sums[each.branch_id].reading = None
+        bounds, sections = (
+            self._head.sums.bounds,
+            np.array(feeder.sections if feeder.branches else (), np.int64),
+        )
+        self.site_ids = bounds.site_ids
+        self._ranges = {
+            Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw)._replace(sections=sections),
+            Quantity.BATTERY: Ranges.of_batteries(bounds.battery_kw),
+        }
+        self.responses.begin(feeder)
 
     def enrol(self, meter_ids: Collection[str]) -> None:
         """Take the enrolled meters. A mapping gives each one's branch, and otherwise all are at the head."""
         self.meters_branch = meter_ids if isinstance(meter_ids, Mapping) else dict.fromkeys(meter_ids, "")
-        super().enrol(self._meters_of(""))
-        if self._export:
-            self._export.keep_only(self._meters.enrolled)
-        for branch_id, own in self._branches.items():
-            own.enrol(self._meters_of(branch_id))
+        self._fit_state()
 
-    def _meters_of(self, branch_id: str) -> list[str]:
-        return [meter_id for meter_id, place in self.meters_branch.items() if place == branch_id]
+    def _fit_state(self) -> None:
+        """Give the record a part for each constraint, and drop what it has of revoked meters."""
+        state = self.state
+        state.sums = {
+            each.branch_id: state.sums.get(each.branch_id) or CheckedSum() for each in self._imports
+        }
+        for each in self.constraints:
+            state.constraints.setdefault(each.name, ConstraintState())
+            state.sums[each.branch_id].keep_only(self._meters_of(each))
+        state.meters.enrol(self._meters_of(self._head))
+
+    def begin(self, now_s: float) -> None:
+        """Note that it is in charge from now on, so that a lack of readings is told in time."""
+        self._began_s = min(self._began_s, now_s)
+        self._leases.ledger(now_s, self._head)
+
+    def doubt_clock(self, error_s: float, is_witnessed: bool = True) -> None:
+        """Take by how much the owner's clock may be out, either way. With no witness, it proves nothing."""
+        self._clock = ClockDoubt(error_s, is_witnessed)
+
+    def inherit(self, now_s: float, last: Handover) -> None:
+        """Take over what the last owner measured and found. Call it once, after `follow` and `enrol`."""
+        state, statuses = self.state, {each.name: each for each in last.status.constraints}
+        for name, intervals in sorted(last.intervals.items()):
+            if max(intervals, default=-math.inf) >= now_s // INTERVAL_S - KEPT_INTERVALS:
+                state.constraints.setdefault(name, ConstraintState())
+        for name, own in state.constraints.items():
+            own.log.inherit(now_s, last.intervals.get(name, {}), statuses.get(name))
+            own.regulator.inherit(now_s, last.intervals.get(name, {}))
+        for each in self.constraints:
+            own, summed = state.constraints[each.name], state.sums[each.branch_id]
+            found = last.findings.get(each.name, MeterFindings())
+            own.regulator.inherit_owed(now_s, last.export.owed if each.exporters else found.owed)
+            if each.exporters:
+                summed.unlisted = {name: UnlistedExport(*kw) for name, kw in last.export.unlisted.items()}
+                own.sheds_in, state.dispute.exports_until_s = (
+                    last.export.sheds_in,
+                    last.export.exports_until_s,
+                )
+                state.dispute.refuted_until_s = last.export.refuted_until_s
+            else:
+                summed.checking.inherit(now_s, found, self._meters_of(each))
+                summed.recall.metered_since_s, summed.recall.gaps = found.metered_since_s, found.gaps
+        state.meters.inherit(now_s, last.status.meters, last.findings.get(IMPORT, MeterFindings()))
+        self._fit_state()
+
+    # Readings.
+
+    def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
+        meters = self.state.meters
+        if self.is_metered and meter_id in meters.enrolled:
+            period_s = meters.silence_s(now_s, meter_id)
+            meters.read(now_s, meter_id, measured_s, kw, self._head.nominal_kw)
+            if meters.reading:
+                self.state.sums[""].recall.note_reading(now_s)
+                self._log_reading(now_s, "", period_s)
+                self._check_meters(now_s)
+
+    def ask_for_mean(self, now_s: float, meter_id: str) -> float:
+        """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""
+        fault = self.state.meters.faults(now_s).get(meter_id, "silent")
+        return (
+            self.state.sums[""].recall.ask(now_s, meter_id)
+            if self.is_metered and fault in (None, "lower")
+            else 0.0
+        )
+
+    def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
+        """Take a meter's answer, and make up for any excess in it, in either direction."""
+        recall, (least_kw, most_kw) = self.state.sums[""].recall, self._head.possible
+        kw = min(max(kw / self.state.meters.gain_check.sure_gain, least_kw), most_kw)
+        recall.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
+        for constraint, own in self._measured_at(""):
+            so_far = own.log.means.intervals.get(int(now_s // INTERVAL_S))
+            recalled = recall.intervals(
+                so_far.cap_kw if so_far else constraint.cap_kw(now_s), constraint.side
+            )
+            own.regulator.inherit(now_s, recalled)
+            own.log.recall(recalled)
+
+    def read_sum(self, now_s: float, reading: SumReading) -> None:
+        """Take a live sum. It is dropped unless it is over the present `ranges`."""
+        if (
+            not (ranges := self.ranges)
+            or reading.quantity != ranges.quantity
+            or len(reading.age) != len(self.site_ids)
+        ):
+            return
+        sections = self._ranges[Quantity.DRAW].sections
+        if len(reading.sections_kw) != int(sections.max(initial=-1)) + 1:
+            return
+        if self.is_metered:
+            self.state.sums[""].reading = reading
+            self.state.meters.note_charging(reading)
+            self._check_meters(now_s)
+            return
+        self.state.beyond.note(now_s, self.site_ids, reading)
+        for section, each in enumerate(self._imports):
+            if not (section and reading.absent[each.members].all()):
+                own = reading.of_section(section, np.flatnonzero(each.members)) if section else reading
+                ledger = self._leases.ledgers.get(each.name) or Ledger(now_s, each.steered_kw)
+                self.state.sums[each.branch_id].read(now_s, own, each, ledger, self.responses.allowed_s)
+                self._log_reading(now_s, each.branch_id)
+
+    def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
+        """Take what a meter, by default the head's only one, says of the last sum."""
+        meter_id = meter_id or min(self.state.meters.enrolled, default="")
+        if not (summed := self.state.sums.get(branch_id := self.meters_branch.get(meter_id, ""))):
+            return
+        summed.checking.read(now_s, meter_id, answer)
+        for each, own in () if answer.is_about_a_sum else self._measured_at(branch_id):
+            if not self._flow(now_s, each):
+                told = summed.checking.checked(now_s, Flow(0.0, each.possible), each.cap_kw(now_s), each.side)
+                own.log.note_with_no_sum(now_s, each, told, self._clock)
+
+    def _log_reading(self, now_s: float, branch_id: str, period_s: float = 0.0) -> None:
+        self._has_new_reading = True
+        for constraint, own in self._measured_at(branch_id):
+            if flow := self._flow(now_s, constraint):
+                own.log.note(now_s, constraint, flow._replace(period_s=period_s), self._clock)
+
+    def _check_meters(self, now_s: float) -> None:
+        """Compare the meters with the sum of charging, and make up for what they are found to have missed."""
+        meters, head = self.state.meters, self._head
+        if not meters.can_compare:
+            return
+        check, figures_kw = meters.gain_check, (head.cap_kw(now_s), head.sums.largest_connection_kw)
+        was_kw, was_gain = check.corrected_kw(*figures_kw), check.gain
+        meters.compare(now_s, head.steered_kw, head.cap_kw(now_s))
+        self.state.constraints[IMPORT].regulator.make_up(
+            now_s, max(check.corrected_kw(*figures_kw) - was_kw, 0.0)
+        )
+        for own in self.state.constraints.values() if check.gain < was_gain == 1 else ():
+            own.log.means.doubt_gain(check.gain)  # Nobody knows when that began.
+
+    # What it asks, and decides.
+
+    @property
+    def is_metered(self) -> bool:
+        """Whether the feeder has enough meters to be steered by them. Branches need the sum of draws."""
+        feeder = self._feeder
+        return feeder.metered and not feeder.branches and len(self.state.meters.enrolled) >= METERS_NEEDED
+
+    @property
+    def quantity(self) -> Quantity:
+        """What the feeder's live sum must add up."""
+        return Quantity.BATTERY if self.is_metered else Quantity.DRAW
+
+    @property
+    def ranges(self) -> Ranges | None:
+        """The ranges of that sum, in the order of `site_ids`; None until the roster is known."""
+        return self._ranges.get(self.quantity)
+
+    def is_due(self, now_s: float) -> bool:
+        """Whether it is time for a signal by the meters."""
+        sent, is_over = self._leases.sent.get(IMPORT), self.state.constraints[IMPORT].log.is_over
+        return is_signal_due(now_s, self._began_s, sent, self.state.meters.reading, is_over)
+
+    def decisions(self, now_s: float, connected: Bools | None = None) -> list[tuple[Bools, Decision]]:
+        """The next signals, each with the farms that may be sent it. There are none with no new reading.
+
+        `connected` are the farms that can be sent one, and by default all.
+        """
+        if now_s < self._ticked_s:  # The clock was set back, so nothing that is dated still holds.
+            self._leases.ledgers, self._began_s, self.state.dispute.exports_until_s = {}, now_s, 0.0
+            self._leases.charging = GrantedCharging(self._head.steered_kw)
+            for own in self.state.constraints.values():
+                own.regulator = Regulator()
+                own.regulator.inherit(now_s, own.log.means.intervals)
+        self.begin(now_s)
+        has_new_reading, self._has_new_reading, self._ticked_s = self._has_new_reading, False, now_s
+        if not has_new_reading:
+            return []
+        summed, is_metered = self.state.sums[""].fresh(now_s, self.quantity), self.is_metered
+        connected = self._head.members if connected is None else connected
+        absent = summed.absent if summed and not is_metered else np.zeros_like(connected)
+        delays_s = self.responses.allowed_s, self.responses.beyond_allowed_s, self._clock.error_s
+        tick = Tick(
+            now_s, connected, absent, is_metered, summed if is_metered else None, *delays_s, self.is_urgent
+        )
+        signals = decide(tick, self.constraints, self.state, self._leases)
+        self.is_urgent &= not signals
+        return signals
 
     def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[Question, float]]:
         """For the head and each branch with meters: their question, and its total in this sum."""
-        if reading is not self._sum:
-            return
-        for section, own in enumerate([self, *self._branches.values()]):
-            if question := own.question(now_s):
-                if self._export and self._summed_flows and not section:
-                    question = question._replace(least_kw=float(self._summed_flows[0].bounds_alone.least))
-                yield question, reading.sections_kw[section][0] if section else reading.total_kw
+        for each in self._checked if reading is self.state.sums[""].reading else ():
+            summed, sent = self.state.sums[each.branch_id], self._leases.sent.get(each.name)
+            if summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
+                asked = summed.checking.about_sum(
+                    now_s, self._question(now_s, each), sent.seen, len(self._meters_of(each))
+                )
+                if asked.caps_kw[1] is not None:
+                    asked = asked._replace(least_kw=float(summed.flows[1].bounds_alone.least))
+                yield asked, summed.reading.total_kw
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:
-        """For the head and each branch with meters, if its sums have stopped."""
-        return [
-            asked for own in (self, *self._branches.values()) if (asked := own.question_with_no_sum(now_s))
-        ]
+        """For the head and each branch whose sums have stopped: whether its meters read over a cap."""
+        unsummed = [each for each in self._checked if self._unsummed_s(now_s, each) >= 2 * TICK_S]
+        for each in unsummed:
+            self.state.sums[each.branch_id].checking.note_question(now_s)
+        return [self._question(now_s, each) for each in unsummed]
 
-    def _caps_at(self, now_s: float) -> list[tuple[ConstraintLog, float, int]]:
-        export = [(self._export_log, self._export.cap_kw, -1)] if self._export else []
-        return super()._caps_at(now_s) + export
+    def _question(self, now_s: float, constraint: Constraint) -> Question:
+        caps_kw = {each.side: each.cap_kw(now_s) for each, _ in self._measured_at(constraint.branch_id)}
+        scale_kw = float(constraint.nominal_kw)
+        return Question(
+            IMPOSSIBLE * scale_kw, scale_kw, None, constraint.branch_id, (caps_kw[1], caps_kw.get(-1))
+        )
 
-    def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
-        """Give a meter's answer to the controller of what it measures."""
-        if not (branch_id := self.meters_branch.get(meter_id)):
-            super().read_excess(now_s, answer, meter_id)
-        elif own := self._branches.get(branch_id):
-            own.read_excess(now_s, answer, meter_id)
-
-    def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
-        """Take a meter's mean, and make up for any excess in it, of import or of export."""
-        super().read_mean(now_s, meter_id, covered_s, kw)
-        if self._export:
-            self._export.inherit(now_s, recalled := self._recall.intervals(self._export.cap_kw, -1))
-            self._export_log.recall(recalled)
-
-    def _follow_export(self, feeder: Feeder) -> None:
-        self._export = None if feeder.export_cap_kw is None else self._export or ExportController()
-        if self._export:
-            self._export.follow(feeder, load_state(self._merge_state))
-
-    def _note(self, now_s: float, draw: Flow, export: Flow) -> None:
-        super()._note(now_s, draw, export)
-        if self._export:
-            checked = self._checking.checked(now_s, export, self._export.cap_kw, -1)
-            self._export_log.note(now_s, checked, self._export.cap_kw, self._possible.mirrored())
-
-    def read_sum(self, now_s: float, reading: SumReading) -> None:
-        """Take a live sum, and give each branch its total. One over other sections is dropped."""
-        if len(reading.sections_kw) != (int(self._sections.max()) + 1 if len(self._sections) else 0):
-            return
-        super().read_sum(now_s, reading)
-        for section, own in enumerate(self._branches.values() if self._sum is reading else (), 1):
-            if not reading.absent[farms := np.flatnonzero(self._sections == section)].all():
-                own.read_sum(now_s, reading.of_section(section, farms))
-
-    def decisions(self, now_s: float, connected: Bools) -> list[tuple[Bools, Decision]]:
-        """The next signals, each with the farms that may be sent it. No farm is in two."""
-        if now_s < self._known_s and self._feeder and self._export:  # The clock was set back.
-            found, self._export = self._export.findings, None
-            self._follow_export(self._feeder)
-            if self._export:
-                self._export.inherit_findings(now_s, replace(found, exports_until_s=0.0))
-                self._export.inherit(now_s, self._export_log.means.intervals)
-        if not (decision := self.tick(now_s, connected)):
-            return []
-        if not (export := self._export):
-            return [signal for signal, _ in self._by_section(now_s, self.recipients, decision)]
-        seen, reached = self._measure_export(export, now_s, connected, decision)
-        seen = self._export_log.with_clock_error(seen, export.cap_kw)
-        sections = list(self._by_section(now_s, self.recipients | reached, decision))
-        for (farms, own), _ in sections:
-            export.note_grants(now_s, farms, 1.0 if self.is_urgent else own.cut, own.increment)
-        self.is_urgent = False
-        lease = export.decide(now_s, seen, self._export_log.means.intervals, reached, decision.response_s)
-        is_full = lease.export_cut or seen.draw_kw + seen.reserve_kw > (1 - BINDS_UNDER) * export.cap_kw
-        self._export_steering = bool(is_full and seen.draw_kw > 0), seen.reserve_kw
-        draw_kw, reserves_kw, cap_kw = self.last_import(now_s)
-        if self.is_metered and (read := self._meters.reading):
-            import_kw = export.dispute.import_kw(now_s, read, (cap_kw, export.cap_kw), decision.response_s)
-            draw_kw = import_kw if import_kw < read.kw else draw_kw
-        lease = export.sparing(lease, reached, draw_kw, reserves_kw, cap_kw)
-        if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
-            self._meters.gain_check.give_up_test(now_s)
-        signals = []
-        for (farms, own), branch in sections:
-            spared = export.sparing(lease, farms, *branch.last_import(now_s)) if branch else lease
-            signals.append((farms, own._replace(**spared._asdict())))
-        return signals
-
-    def _by_section(
-        self, now_s: float, recipients: Bools, decision: Decision
-    ) -> Iterator[tuple[tuple[Bools, Decision], FeederController | None]]:
-        """Each section's farms and the decision on their charging, with its branch's controller."""
-        yield (recipients & (self._sections == 0) if self._branches else recipients, decision), None
-        for section, own in enumerate(self._branches.values(), 1):
-            is_on_it = self._sections == section
-            if its_own := own.tick(now_s, recipients[is_on_it]):
-                yield (recipients & is_on_it, _tighter_of(decision, its_own)), own
-
-    def _measure_export(
-        self, export: ExportController, now_s: float, connected: Bools, decision: Decision
-    ) -> tuple[Measurement, Bools]:
-        """The export by the reading that the decision rests on, and the farms that may be given a lease."""
-        reached, reading, summed = connected & export.exporters, self._meters.reading, self._fresh_sum(now_s)
-        if summed and not self.is_metered:
-            seen, checking = export.by_sum(now_s, summed, decision.response_s), self._checking
-            answers = checking.shortfalls_kw(now_s), checking.over_cap(now_s, export.cap_kw, -1)
-            return export.with_meters(seen, *answers), reached & ~summed.absent
-        assert reading
-        if summed:
-            export.note_charging(summed)
-        reading = reading._replace(oldest_s=now_s - decision.reading_age_s)
-        return export.by_meters(now_s, reading, self._meters.gain_check.gain, decision.response_s), reached
+    # What it reports.
 
     @property
-    def _logs(self) -> list[ConstraintLog]:
-        return [*self._present_logs, *self._removed.values()]
-
-    @property
-    def _present_logs(self) -> list[ConstraintLog]:
-        branches = [own.log for own in self._branches.values()]
-        return [self.log, *branches, *[self._export_log] * bool(self._export)]
-
-    def _alarms(self, now_s: float) -> tuple[Alarm, ...]:
-        is_checked = self._fresh_sum(now_s) and not self.is_metered
-        return super()._alarms(now_s) + (self._export.alarms() if self._export and is_checked else ())
-
-    def findings(self) -> dict[str, MeterFindings]:
-        """What has been found against the meters at the head and on each branch."""
-        return dict(ChainMap(super().findings(), *(own.findings() for own in self._branches.values())))
-
-    def inherit(self, now_s: float, last: Handover) -> None:
-        """Take over what the last owner measured and found, under every cap."""
-        super().inherit(now_s, last)
-        for name in sorted(last.intervals.keys() - {log.name for log in self._logs}):
-            if max(last.intervals[name], default=-math.inf) >= now_s // INTERVAL_S - KEPT_INTERVALS:
-                log = self._export_log if name == EXPORT else ConstraintLog("branch", name.partition(" ")[2])
-                self._removed[name] = log
-                log.inherit(now_s, last)
-        for own in self._branches.values():
-            own.inherit(now_s, last)
-        if self._export:
-            self._export_log.inherit(now_s, last)
-            self._export.inherit(now_s, last.intervals.get(EXPORT, {}))
-            self._export.inherit_findings(now_s, last.export)
-            self._export.keep_only(self._meters.enrolled)
+    def intervals(self) -> Intervals:
+        """The import in each recent interval."""
+        return self.state.constraints[IMPORT].log.means.intervals
 
     def handover(self, now_s: float) -> Handover:
         """All that the operator is shown, and that the next owner must go on from."""
-        handover = super().handover(now_s)
-        return replace(handover, export=self._export.findings) if self._export else handover
+        state, findings, export = self.state, {}, ExportFindings()
+        for each in self.constraints:
+            own, summed = state.constraints[each.name], state.sums[each.branch_id]
+            if each.exporters:
+                unlisted = {
+                    name: (float(one.kw), float(one.lasted_s)) for name, one in summed.unlisted.items()
+                }
+                disputed_s = float(state.dispute.exports_until_s), float(state.dispute.refuted_until_s)
+                export = ExportFindings(unlisted, own.sheds_in, *disputed_s, own.regulator.owed)
+                continue
+            findings[each.name] = replace(
+                MeterFindings() if each.parent else state.meters.findings,
+                objected_s=summed.checking.objected_s,
+                excesses=summed.checking.excesses,
+                shortfalls=summed.checking.shortfalls,
+                owed=own.regulator.owed,
+                confirmed=summed.checking.confirmed,
+                metered_since_s=summed.recall.metered_since_s,
+                gaps=summed.recall.gaps,
+            )
+        intervals = {name: own.log.means.intervals for name, own in state.constraints.items()}
+        return Handover(self.status(now_s), intervals, findings, export)
+
+    def measured(self, now: int) -> Measured:
+        """What goes into the evidence of the round that began in interval `now`."""
+        latest_s = max(self._ticked_s, self.state.meters.arrived_s, now * INTERVAL_S)
+        intervals = {name: own.log.means.intervals for name, own in self.state.constraints.items()}
+        return measured_before(now, intervals, tuple(self._alarms(latest_s, self._head)))
 
     def status(self, now_s: float) -> LiveStatus:
-        """The feeder's status, with that of all its constraints."""
-        status = super().status(now_s)
-        if not (self._branches or self._export):
-            return status
-        constraints, notices, alarms = list(status.constraints), list(status.notices), list(status.alarms)
-        for name, own in self._branches.items():
-            own.begin(now_s)
-            found = own.status(now_s)
-            constraints += found.constraints
-            alarms += [on_branch(name, each) for each in found.alarms]
-            lacks_sum = (each for each in found.notices if each.kind == AlarmKind.NO_LIVE_SUM)
-            notices += [on_branch(name, each) for each in lacks_sum if each not in status.notices]
-        if self._export:
-            fresh, cap_kw = self._fresh_flows(now_s), self._export.cap_kw
-            export = self._checking.checked(now_s, fresh[2], cap_kw, -1) if fresh else None
-            steering = (False, 0.0) if status.cut is None else self._export_steering
-            constraints.append(
-                self._export_log.status(now_s, export, cap_kw, self._source(now_s, cap_kw, -1), steering)
-            )
-        return replace(status, constraints=tuple(constraints), notices=tuple(notices), alarms=tuple(alarms))
+        """The flow under each cap, the last signal and the meters' faults, as of `now_s`."""
+        for each in self._imports[1:]:
+            self._leases.ledger(now_s, each)
+        state, head, is_metered = self.state, self._head, self.is_metered
+        constraints = tuple(self._status_of(now_s, each) for each in self.constraints)
+        sent, summed = self._leases.lately_sent(now_s, IMPORT, SIGNAL_SHOWN_S), state.sums[""].reading
+        why = "no meter has a usable reading" if is_metered else "the farms' live sum gives no reading"
+        own, so_far = constraints[0], self.intervals.get(int(now_s // INTERVAL_S))
+        taken_s = (
+            state.meters.reading and state.meters.reading.newest_s
+            if is_metered
+            else summed and summed.taken_s
+        )
+        alarms = [alarm for each in self._imports for alarm in self._alarms(now_s, each)]
+        return LiveStatus(
+            draw_kw=own.kw,
+            measured_s=None if own.kw is None else taken_s,
+            mean_kw=so_far.mean_kw if so_far else own.kw,
+            cap_kw=own.cap_kw,
+            why_no_signal="" if sent else why,
+            meters=state.meters.faults(now_s) if is_metered else {},
+            alarms=(*alarms, *(() if is_metered else state.beyond.alarms(self._feeder.overruled))),
+            is_doubted=state.meters.gain_check.gain < 1,
+            over_cap_s=own.over_cap_s,
+            response_s=self.responses.allowed_s,
+            notices=(*self.responses.notices(), *self._notices(now_s)),
+            source="meters" if is_metered else "farms",
+            cut=sent.decision.cut if sent else None,
+            increment_kw=sent.decision.increment * sent.seen.battery_kw if sent else 0.0,
+            discharge_kw=max(sent.decision.discharge, 0.0) * sent.seen.battery_kw if sent else 0.0,
+            discharge=max(sent.decision.discharge, 0.0) if sent else 0.0,
+            releases_awards=bool(sent and sent.decision.releases_awards),
+            sold_kw=head.sold_kw[slot_at(now_s)],
+            allowance_kw=head.allowance_kw[slot_at(now_s)],
+            reserves_kw=dict(sent.seen.reserves_kw) if sent else {},
+            absent_farms=int(np.count_nonzero(summed.absent)) if summed and not is_metered else 0,
+            constraints=constraints,
+        )
 
+    def _status_of(self, now_s: float, constraint: Constraint) -> ConstraintStatus:
+        summed, flow = self.state.sums[constraint.branch_id], self._flow(now_s, constraint)
+        status = self.state.constraints[constraint.name].log.status(now_s, constraint, flow)
+        if not (self.is_metered or summed.checking.over_cap(now_s, status.cap_kw, constraint.side)):
+            status = replace(status, source="farms")
+        if sent := self._leases.lately_sent(now_s, constraint.name, SIGNAL_SHOWN_S):
+            is_full = flow and flow.kw + sent.seen.reserve_kw > (1 - BINDS_UNDER) * status.cap_kw
+            binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
+            status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))
+        if constraint.side > 0 and (unmeasured_s := summed.recall.unmeasured_s(now_s)):
+            status = with_gap(status, unmeasured_s, constraint.sums.worst_draw(slot_at(now_s)).surge_kw)
+            if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, self.state, self.is_metered):
+                held_back_kw = min(excess_kw_s / make_up_s(now_s, self.responses.allowed_s), status.cap_kw)
+                status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
+        return status
 
-def _tighter_of(feeders: Decision, branchs: Decision) -> Decision:
-    """The decision whose grant is within both. A grant only falls as any of these figures gets stricter."""
-    return feeders._replace(
-        cut=max(feeders.cut, branchs.cut),
-        increment=min(feeders.increment, branchs.increment),
-        discharge=max(feeders.discharge, branchs.discharge),
-        pause_s=max(feeders.pause_s, branchs.pause_s),
-    )
+    def _alarms(self, now_s: float, constraint: Constraint) -> list[Alarm]:
+        """About the meters at the head or on one branch."""
+        if self.is_metered:
+            return list(self.state.meters.alarms(now_s, self._began_s))
+        summed, found = self.state.sums[constraint.branch_id], []
+        if self._is_checked(constraint) and now_s - self._began_s >= ALARM_AFTER_S:
+            if not self._feeder.branches:
+                text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
+                found.append(Alarm(AlarmKind.SECOND_METER_MISSING, text))
+            found += summed.checking.alarms(self._meters_of(constraint))
+        found += (
+            summed.export_alarms() if summed.fresh(now_s) and self._feeder.export_cap_kw is not None else ()
+        )
+        return [on_branch(constraint.branch_id, each) for each in found] if constraint.branch_id else found
+
+    def _notices(self, now_s: float) -> Iterator[Alarm]:
+        text = "the live sum gives no reading, so farms keep to their fallback allowances"
+        for each in () if self.is_metered else self._imports:
+            if each.members.any() and self._unsummed_s(now_s, each) >= NO_SUM_AFTER_S:
+                notice = Alarm(AlarmKind.NO_LIVE_SUM, text)
+                yield on_branch(each.branch_id, notice) if each.branch_id else notice
+                if not each.branch_id:
+                    break
+        if self._clock.error_s:
+            text = "its owner's clock is not within seconds of the others', so it keeps lower caps for longer"
+            yield Alarm(AlarmKind.CLOCKS_DIFFER, text)
+
+    # Its constraints and their sources.
+
+    @property
+    def _feeder(self) -> Feeder:
+        return self._caps.feeder if self._caps else _NO_FEEDER
+
+    @property
+    def _head(self) -> Constraint:
+        return self.constraints[0]
+
+    @property
+    def _imports(self) -> list[Constraint]:
+        """One for the head and each branch, in the order of their sections."""
+        return [each for each in self.constraints if each.side > 0]
+
+    @property
+    def _checked(self) -> list[Constraint]:
+        return [each for each in self._imports if self._is_checked(each)]
+
+    def _is_checked(self, constraint: Constraint) -> bool:
+        """Whether meters check its sum."""
+        has_meters = self._meters_of(constraint) and (constraint.branch_id or self._feeder.metered)
+        return bool(has_meters and constraint.nominal_kw and not self.is_metered)
+
+    def _measured_at(self, branch_id: str) -> list[tuple[Constraint, ConstraintState]]:
+        return [
+            (each, self.state.constraints[each.name])
+            for each in self.constraints
+            if each.branch_id == branch_id
+        ]
+
+    def _meters_of(self, constraint: Constraint) -> list[str]:
+        return [meter_id for meter_id, place in self.meters_branch.items() if place == constraint.branch_id]
+
+    def _flow(self, now_s: float, constraint: Constraint) -> Flow | None:
+        return self.state.source(constraint, self.is_metered).flow(now_s, constraint)
+
+    def _unsummed_s(self, now_s: float, constraint: Constraint) -> float:
+        last = self.state.sums[constraint.branch_id].reading
+        return now_s - (last.taken_s if last else self._began_s)

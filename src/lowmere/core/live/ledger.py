@@ -24,7 +24,7 @@ class Ledger:
 
     def __init__(self, now_s: float, battery_kw: Floats) -> None:
         """`battery_kw` is by farm."""
-        self._battery_kw, self._total_kw = np.ascontiguousarray(battery_kw), float(battery_kw.sum())
+        self._battery_kw, self.total_kw = np.ascontiguousarray(battery_kw), float(battery_kw.sum())
         self._increments = np.full((_KEPT, 2), -np.inf)  # a ring: when each was issued, and its size
         self._increments[0], self._count = (now_s + OVERLAP_S, MOST_RISE), 1
         self._signalled_s = np.full(len(battery_kw), now_s + OVERLAP_S)
@@ -40,7 +40,7 @@ class Ledger:
 
     def unseen_kw(self, taken_s: float, response_s: float) -> float:
         """The increments that a reading of all farms can't show, if it was taken at this time."""
-        return float(_issued_after(self._increments, taken_s - response_s) * self._total_kw)
+        return float(_issued_after(self._increments, taken_s - response_s) * self.total_kw)
 
     def account(
         self, reading: SumReading, response_s: float, room_kw: Floats

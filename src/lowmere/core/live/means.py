@@ -150,10 +150,11 @@ class IntervalMeans:
 
     def __init__(self) -> None:
         self.intervals: Intervals = {}
-        self.is_witnessed = True  # Farms or the operator vouch for the clock that dates the readings.
         self._last_s, self._last, self._last_cap_kw = -math.inf, Flow(0.0, Bounded(0.0, 0.0)), 0.0
 
-    def note(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+    def note(
+        self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded, is_witnessed: bool = True
+    ) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
         self._forget_misdated(now_s)
         from_s, last = self._last_s, self._last
@@ -170,7 +171,7 @@ class IntervalMeans:
                 last.untold_kw,
                 unreserved_kw,
                 last.lifted_kw,
-                float(not self.is_witnessed),
+                float(not is_witnessed),
             )
             self.add(interval, first)
             if turn_s < now_s:

@@ -11,8 +11,9 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.constraint import Constraint
 from lowmere.core.live.gain_check import TEST_EVERY_S, GainCheck, GainFinding, Pair
-from lowmere.core.live.ledger import SAMPLE_AGE_S
+from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
@@ -218,32 +219,47 @@ class FeederMeters:
         return self.reading
 
     def measure(
-        self, reading: MeterReading, cap_kw: float, connection_kw: float, unseen_kw: float, battery_kw: float
-    ) -> Measurement:
-        """What the regulator makes of a reading. `connection_kw` is the largest of any farm."""
-        # A meter that seems frozen may be the sound one, on a steady draw. Small steps soon show that.
+        self, now_s: float, constraint: Constraint, cap_kw: float, ledger: Ledger, response_s: float
+    ) -> Measurement | None:
+        """What the regulator makes of the reading; None if there is none."""
+        if not (reading := self.look(now_s)):
+            return None
+        check, error_kw, taken_s = (
+            self.gain_check,
+            METER_ERROR * cap_kw,
+            reading.oldest_s - self.lag.allowed_s,
+        )
+        steering_kw = ledger.unseen_kw(taken_s, response_s + rounding_s(now_s, taken_s)), ledger.total_kw
+        # A meter that seems frozen may be the sound one, on a steady flow. Small steps soon show that.
+        if constraint.side < 0:  # The meters' own error, and any low gain, are reserved for.
+            export_kw = max(-reading.lowest_kw, min(-reading.span.least, FROZEN_DRAW * cap_kw))
+            reserve_kw = error_kw + max(export_kw / max(check.gain, METER_ERROR) - export_kw, 0.0)
+            return Measurement(taken_s, export_kw, 0.0, reserve_kw, error_kw, *steering_kw)
         sure_kw = max(reading.kw, min(reading.frozen_kw, FROZEN_DRAW * cap_kw))
         is_alone = reading.meters < METERS_NEEDED or reading.disputed_kw > 0
-        are_both_low = self.gain_check.sure_gain < 1  # so the higher offsets no error either
+        are_both_low = check.sure_gain < 1  # so the higher offsets no error either
         sure_kw += (is_alone or are_both_low) * ALONE_MARGIN * cap_kw
-        draw_kw = self.gain_check.corrected_kw(sure_kw, connection_kw)
-        sure_kw = min(max(sure_kw, sure_kw / self.gain_check.sure_gain), draw_kw)
-        figures = draw_kw, draw_kw - sure_kw, 0.0, METER_ERROR * cap_kw, unseen_kw, battery_kw
-        return Measurement(reading.oldest_s, *figures)
+        draw_kw = check.corrected_kw(sure_kw, constraint.sums.largest_connection_kw)
+        sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw)
+        return Measurement(taken_s, draw_kw, draw_kw - sure_kw, 0.0, error_kw, *steering_kw)
 
-    def flows(self, reading: MeterReading, possible: Bounded) -> tuple[Flow, Flow]:
-        """The import and the export that a reading stands for."""
-        check, (least_kw, most_kw), doubt = self.gain_check, reading.span, "the meters differ"
+    def flow(self, now_s: float, constraint: Constraint) -> Flow | None:
+        """The flow under a cap, with its least and its most; None if no meter has a usable reading."""
+        if not (reading := self.look(now_s)):
+            return None
+        check, doubt, is_import = self.gain_check, "the meters differ", constraint.side > 0
+        kw, bounds = (
+            (reading.kw, reading.span) if is_import else (-reading.lowest_kw, reading.span.mirrored())
+        )
         if check.gain < 1:
-            least_kw, most_kw = min(least_kw, least_kw / check.gain), max(most_kw, most_kw / check.gain)
+            least_kw, most_kw = bounds
+            bounds = Bounded(min(least_kw, least_kw / check.gain), max(most_kw, most_kw / check.gain))
             doubt = "the meters read low"
-        bounds = Bounded(least_kw, most_kw)
         # Late readings show all of an interval but its last seconds.
         if unseen := 1.0 if check.is_unbounded else self.lag.hidden_s / INTERVAL_S:
-            bounds = bounds.with_gap(unseen, possible)
+            bounds = bounds.with_gap(unseen, constraint.possible)
             doubt = doubt if check.gain < 1 else "the meters' readings are older than they say"
-        draw = Flow(reading.kw / check.sure_gain, bounds, doubt)
-        return draw, draw.as_export(-reading.lowest_kw / check.sure_gain)
+        return Flow(kw / check.sure_gain, bounds, doubt)
 
     def faults(self, now_s: float) -> dict[str, MeterFault | None]:
         """Every meter that has been heard, and its fault."""

@@ -20,6 +20,7 @@ journal/decisions/one-signal.md has the trials.
 
 import math
 from collections import deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from lowmere.core.grid.time import INTERVAL_S
@@ -44,6 +45,8 @@ class Measurement(NamedTuple):
     unseen_kw: float  # increments that have been sent, and that the reading can't show yet
     battery_kw: float  # of the farms that will be sent the signal
     unmeasured_kw_s: float = 0.0  # the most by which this interval's gaps in the readings have passed the cap
+    reserves_kw: Mapping[str, float] = {}  # a sum's reserve for import, by name
+    freed_kw: float = 0.0  # of the guard, since meters vouched for the sum
 
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:

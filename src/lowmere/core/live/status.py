@@ -54,8 +54,13 @@ class ConstraintStatus(Struct, frozen=True):
 
     @property
     def name(self) -> str:
-        """As in the month's proof: `import`, `export` or `branch ID`."""
-        return f"branch {self.branch_id}" if self.kind == "branch" else self.kind
+        """As in the month's proof."""
+        return constraint_name(self.kind, self.branch_id)
+
+
+def constraint_name(kind: ConstraintKind, branch_id: str) -> str:
+    """`import`, `export` or `branch ID`."""
+    return f"branch {branch_id}" if kind == "branch" else kind
 
 
 class LiveStatus(Struct, frozen=True):

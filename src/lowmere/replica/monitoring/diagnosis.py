@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.live.constraint import breach_alarm
+from lowmere.core.live.constraint_log import breach_alarm
 from lowmere.core.live.status import IMPORT
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.monitoring.draw_records import export_alarm, means_only

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
-from lowmere.core.live.constraint import LONG_OVER_S, breach_alarms, overload_alarm
+from lowmere.core.live.constraint_log import LONG_OVER_S, breach_alarms, overload_alarm
 from lowmere.core.live.means import last_hour
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus

@@ -1,8 +1,16 @@
-"""A controller's last signal, and when the next is due."""
+"""What an owner has signalled and may still be in force, and when the next signal is due.
+
+None of it is saved. A new owner assumes the worst of the last one's leases, until they have lapsed.
+"""
 
 from typing import NamedTuple
 
+import numpy as np
+
+from lowmere.core.live.constraint import Constraint
+from lowmere.core.live.export import GrantedCharging
 from lowmere.core.live.interface import Decision
+from lowmere.core.live.ledger import Ledger
 from lowmere.core.live.meters import METERS_NEEDED, MeterReading
 from lowmere.core.live.regulator import PERIOD_S, Measurement
 
@@ -10,13 +18,32 @@ LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
 
 
 class Sent(NamedTuple):
-    """The last decision, and what it rested on."""
+    """The decision under one cap, in that cap's own direction, and what it rested on."""
 
     at_s: float
     decision: Decision
     seen: Measurement
-    reserves_kw: dict[str, float]
-    freed_kw: float  # of the guard, since two meters vouched for the sum
+    cap_kw: float  # that it was to keep
+
+
+class Leases:
+    """The signals of one owner. The tables are by the constraint's name."""
+
+    def __init__(self) -> None:
+        self.sent: dict[str, Sent] = {}  # the last
+        self.ledgers: dict[str, Ledger] = {}
+        self.charging = GrantedCharging(np.zeros(0))
+
+    def ledger(self, now_s: float, constraint: Constraint) -> Ledger:
+        """A constraint's ledger, which begins at the first call."""
+        if constraint.name not in self.ledgers:
+            self.ledgers[constraint.name] = Ledger(now_s, constraint.steered_kw)
+        return self.ledgers[constraint.name]
+
+    def lately_sent(self, now_s: float, name: str, within_s: float) -> Sent | None:
+        """A constraint's last decision, unless that is older than this."""
+        sent = self.sent.get(name)
+        return sent if sent and 0 <= now_s - sent.at_s <= within_s else None
 
 
 def is_signal_due(

@@ -1,0 +1,227 @@
+"""What is recorded of each cap, and its alarms. A feeder's import, its branches and its export are alike.
+
+An alarm goes by the measured figure, so a reserve alone raises none. Its words go by the bounds.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.bounded import Bounded, verdict_of
+from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.alarms import slot_in_words
+from lowmere.core.live.constraint import Constraint, slot_at
+from lowmere.core.live.interface import Measured
+from lowmere.core.live.means import LONGEST_STEP_S, Flow, IntervalMeans, Intervals, LatestSums, last_hour
+from lowmere.core.live.meter_monitor import SILENT_S
+from lowmere.core.live.meters import RELEARN_S
+from lowmere.core.live.running_mean import RunningMean
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
+
+LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
+SEVERITY = "under", "may_be_over", "over"
+
+
+class ClockDoubt(NamedTuple):
+    """What is known of the owner's clock, which dates the readings."""
+
+    error_s: float = 0.0  # by which it may be out, either way
+    is_witnessed: bool = True  # by farms or the operator. If not, the readings prove nothing.
+
+
+class Spell:
+    """For how long something has held at every reading. A short silence neither ends nor adds to that."""
+
+    def __init__(self) -> None:
+        self._since_s, self.read_s = math.inf, -math.inf
+
+    def note(self, now_s: float, holds: bool) -> None:
+        """Take whether it holds at this reading."""
+        self._since_s, self.read_s = now_s - self.lasted_s(now_s) if holds else math.inf, now_s
+
+    def inherit(self, now_s: float, lasted_s: float) -> None:
+        """Go on from the last owner's count, unless this one has had a reading."""
+        if lasted_s and self.read_s == -math.inf:
+            self._since_s, self.read_s = now_s - lasted_s, now_s
+
+    def end(self) -> None:
+        """End it without a reading."""
+        self._since_s = math.inf
+
+    @property
+    def holds(self) -> bool:
+        """Whether it held at the last reading."""
+        return self._since_s < math.inf
+
+    def lasted_s(self, now_s: float) -> float:
+        """Its length so far."""
+        until_s = min(now_s, self.read_s + SILENT_S)
+        return max(until_s - self._since_s, 0.0) if now_s - self.read_s < RELEARN_S else 0.0
+
+
+class ConstraintLog:
+    """Takes every reading of the flow under one cap, whether or not that is being steered."""
+
+    def __init__(self) -> None:
+        self.means = IntervalMeans()
+        self._over, self._heading_over = Spell(), Spell()
+        self._latest, self._has_no_sum = LatestSums(), False
+        self._recalled = IntervalMeans()  # the meters' own mean after a gap, and the readings since
+
+    def note(self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt) -> None:
+        """Take a reading."""
+        cap_kw, possible = constraint.cap_kw(now_s), constraint.possible
+        self._latest.note(now_s, flow)
+        if clock.error_s:
+            flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
+        self.means.note(now_s, flow, cap_kw, possible, clock.is_witnessed)
+        if self._recalled.intervals:
+            self._note_recalled(now_s, flow, cap_kw, possible)
+        is_alarm = self._over.lasted_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
+        self._over.note(now_s, flow.sure_kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw)
+        running = self._running_mean(now_s, flow, cap_kw)
+        self._heading_over.note(now_s, bool(running and running.is_heading_over))
+        self._has_no_sum = False
+
+    def recall(self, intervals: Intervals) -> None:
+        """Take the meters' own mean of this interval so far, which includes time that no owner saw."""
+        self._recalled = IntervalMeans()
+        for interval, each in intervals.items():  # As with readings, the higher meter's is the measured mean.
+            self._recalled.add(interval, each._replace(mean_kw=each.most_kw))
+
+    def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+        """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
+        interval, recalled = int(now_s // INTERVAL_S), self._recalled.intervals
+        if interval in recalled:
+            self._recalled.note(now_s, flow, cap_kw, possible)
+        whole, read = recalled.get(interval), self.means.intervals.get(interval)
+        if not whole:  # The interval has ended, or the clock was set back.
+            recalled.clear()
+        elif read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
+            untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
+            self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
+
+    def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
+        interval = int(now_s // INTERVAL_S)
+        so_far, whole = self.means.intervals.get(interval), self._recalled.intervals.get(interval)
+        if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
+            so_far = whole
+        if not (flow and so_far):
+            return None
+        return RunningMean(so_far, flow, cap_kw, (interval + 1) * INTERVAL_S - now_s)
+
+    def note_with_no_sum(self, now_s: float, constraint: Constraint, told: Flow, clock: ClockDoubt) -> None:
+        """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""
+        if told.kw > constraint.cap_kw(now_s):
+            self.note(now_s, constraint, told, clock)
+            self._has_no_sum = True
+        elif self._has_no_sum:
+            self._over.end()
+            self._heading_over.end()
+
+    def inherit(self, now_s: float, intervals: Intervals, status: ConstraintStatus | None) -> None:
+        """Take over what the last owner measured."""
+        for interval, measured in sorted(intervals.items()):
+            self.means.add(interval, measured)
+        if status:
+            self._over.inherit(now_s, status.over_cap_s)
+            self._heading_over.inherit(now_s, status.heading_over_s)
+
+    @property
+    def is_over(self) -> bool:
+        """Whether the last reading was over the cap."""
+        return self._over.holds
+
+    def status(self, now_s: float, constraint: Constraint, flow: Flow | None) -> ConstraintStatus:
+        """What is measured under the cap, with `flow` as its fresh reading."""
+        bounds, cap_kw = flow.bounds_alone if flow else None, constraint.cap_kw(now_s)
+        verdict = verdict_of(bounds, cap_kw)
+        is_noise = flow and flow.noise_kw and verdict == "may_be_over"
+        mean = self._latest.mean_under(cap_kw) if is_noise else None
+        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, cap_kw)
+        is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
+        last = self.means.intervals.get(int(max(self._over.read_s, 0.0) // INTERVAL_S) - 1)
+        return ConstraintStatus(
+            constraint.kind,
+            constraint.branch_id,
+            float(cap_kw),
+            float(flow.kw) if flow else None,
+            least_kw=float(bounds.least) if bounds else None,
+            most_kw=float(bounds.most) if bounds else None,
+            mean_most_kw=mean[0] if mean else None,
+            mean_s=mean[1] if mean else 0.0,
+            verdict=running.verdict if running and is_by_mean else verdict,
+            last_verdict=last.verdict if last else "not_measured",
+            doubt=flow.doubt if flow else "",
+            over_cap_s=self._over.lasted_s(now_s),
+            interval_mean_kw=float(running.so_far.mean_kw) if running else None,
+            projected_kw=running.projected_kw if running else None,
+            projected_cap_kw=running.projected_cap_kw if running else None,
+            heading_over_s=self._heading_over.lasted_s(now_s),
+            verdict_on="mean" if is_by_mean else "flow",
+            noise_kw=float(flow.noise_kw) if flow else 0.0,
+        )
+
+
+def with_gap(status: ConstraintStatus, unmeasured_s: float, highest_kw: float) -> ConstraintStatus:
+    """The status, but not `under` if this interval's unmeasured time, at `highest_kw`, would breach it."""
+    if status.verdict != "under" or status.projected_kw is None or status.projected_cap_kw is None:
+        return status
+    cap_kw = status.projected_cap_kw
+    if (highest_kw - cap_kw) * unmeasured_s <= (cap_kw - status.projected_kw) * (INTERVAL_S - unmeasured_s):
+        return status
+    return replace(status, verdict="may_be_over", verdict_on="mean", unmeasured_s=unmeasured_s)
+
+
+def overload_alarm(status: ConstraintStatus) -> Alarm | None:
+    """The alarm for a flow that has long been over its cap, or whose mean has long been heading over it.
+
+    Viewers get it too, so it has no figure that follows the flow.
+    """
+    long_s, text = LONG_OVER_S[status.source], f"the {'flow' if status.kind == EXPORT else 'draw'} "
+    if status.over_cap_s < long_s or (status.kw is not None and status.kw <= status.cap_kw):
+        if status.heading_over_s < long_s:
+            return None
+        text += f"so far in this quarter-hour has a mean over the cap of {status.cap_kw:.0f} kW, "
+        text += "and has not fallen enough to make up for that"
+        return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
+    text += "has been" if status.verdict == "over" else "may have been"
+    text += f" over the cap of {status.cap_kw:.0f} kW for more than {long_s:.0f} s"
+    text += ", by the farms' sum" * (status.source == "farms")
+    text += f". It is not certain, since {status.doubt}" * (status.verdict == "may_be_over")
+    return Alarm(AlarmKind.OVER_CAP, _at(status.name) + text)
+
+
+def measured_before(now: int, intervals: Mapping[str, Intervals], alarms: tuple[Alarm, ...]) -> Measured:
+    """The hour before interval `now`: the import's means, and every constraint's breaches before `alarms`."""
+    breaches = tuple(alarm for name, found in intervals.items() for alarm in breach_alarms(name, found, now))
+    means = map(intervals[IMPORT].get, range(now - INTERVALS_PER_HOUR, now))
+    draw_kw, cap_kw = np.transpose(
+        [each[1:3] if each and each.is_covered else (np.nan, np.nan) for each in means]
+    )
+    return Measured(pack(draw_kw), pack(cap_kw), breaches + alarms)
+
+
+def breach_alarms(name: str, intervals: Intervals, now: int) -> Iterator[Alarm]:
+    """The alarms for a constraint's breaches in the hour before interval `now`."""
+    for interval, each in last_hour(intervals, now).items():
+        if each.is_breach:
+            yield breach_alarm(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.verdict == "over")
+
+
+def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_sure: bool) -> Alarm:
+    """The alarm for an interval whose measured mean was over a constraint's cap."""
+    text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
+    text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
+    text += " or more, since some readings over the cap are not in that figure" * (mean_kw <= cap_kw)
+    return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
+
+
+def _at(name: str) -> str:
+    return {IMPORT: "", EXPORT: "in export, "}.get(name, f"on {name}, ")
