@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import SiteReading
 from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.core.protocol.settings import Prices
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.status_records.live_draw import DrawRecorder

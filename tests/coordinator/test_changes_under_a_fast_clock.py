@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.caps import TemporaryCap, cap_in_force_kw
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw, outlook_at
+from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.clock import check_clock_against_rounds

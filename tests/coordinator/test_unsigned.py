@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.replica.signer.signing import Signer
 from lowmere.store.catalogue import put_caps
 from lowmere.store.credentials import Enrolment, read_register

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.caps import TemporaryCap, cap_in_force_kw
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap

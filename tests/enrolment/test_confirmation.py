@@ -13,12 +13,13 @@ from lowmere.cli.remote import ask
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Rejected
 from lowmere.core.protocol.overrides import GoBack, Overrides
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
+from lowmere.core.protocol.settings import Prices, Settings
 from lowmere.errors import Denied
 from lowmere.farm.config import read_farm_config
 from lowmere.learning.update import INITIAL_PARAMETERS

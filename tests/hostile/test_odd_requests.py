@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from lowmere.cli.remote import ApiClient
 from lowmere.cli.rounds import why
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.records import Decided
-from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.replica.api import server
 from lowmere.replica.api.feeders import put_roster

@@ -12,8 +12,9 @@ from lowmere.core.limits.layout import layout_problem
 from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.state import load_state
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm import local
-from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.protocol.settings import Prices, outlook_at
 from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed, steady_kw
 
 BRANCH, GUARD_KW = range(20), 400

@@ -8,7 +8,7 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY, Battery
 from lowmere.core.limits.reserve import live_limits
-from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.caps import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, Coop, changed, steady_kw
 
 AWAY = range(20)

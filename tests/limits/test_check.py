@@ -14,8 +14,8 @@ from lowmere.core.limits.inequality import TERM_WORDS, Terms
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, OPEN
 from lowmere.core.limits.state import load_state
 from lowmere.core.limits.summed import LAYOUT
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm import local
-from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.core.protocol.validation import _require_row
 from tests.limits.coop import CAP_KW, EVERYONE, FARMS, FEEDER, START, Coop, changed, steady_kw
 

@@ -12,9 +12,10 @@ from lowmere.core.grid.tariff import UsualPrices, prices
 from lowmere.core.limits.envelope import SafetyLimits, fallback_life
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm.local import ActiveLimits, StandaloneFarm, step_inputs
 from lowmere.core.protocol.policy import STARTING_POLICY
-from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.protocol.settings import Prices, outlook_at
 from tests.limits.coop import FEEDER, Coop
 
 NOW = 20_000 * DAY

@@ -11,7 +11,7 @@ from lowmere.core.grid.site import Branch
 from lowmere.core.limits.check import after_gap
 from lowmere.core.limits.envelope import binding_limits, unchecked_cuts
 from lowmere.core.limits.state import dump_state, load_state
-from lowmere.core.protocol.settings import TemporaryCap
+from lowmere.core.protocol.caps import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, SITES, Coop, changed, steady_kw
 
 SILENT = range(20)

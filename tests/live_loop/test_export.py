@@ -13,7 +13,8 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked, SentToShares
 from lowmere.core.live.ledger import Ledger
 from lowmere.core.live.regulator import Measurement
-from lowmere.core.protocol.settings import TemporaryCap, outlook_at
+from lowmere.core.protocol.caps import TemporaryCap
+from lowmere.core.protocol.settings import outlook_at
 from lowmere.core.secagg.live.values import PlainSum, Ranges
 from tests.limits.coop import FEEDER, Coop, changed
 

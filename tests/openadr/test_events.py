@@ -10,8 +10,9 @@ import pytest
 from msgspec.structs import replace
 from openleadr.messaging import create_message
 
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.settings import Settings, TemporaryCap
+from lowmere.core.protocol.settings import Settings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.api.routes import Transaction

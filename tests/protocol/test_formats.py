@@ -14,9 +14,11 @@ from pathlib import Path
 import pytest
 from msgspec import inspect
 
+from lowmere.core.grid.cap_schedule import CapSchedule, Period
 from lowmere.core.grid.repeating_tariff import Rate, RepeatingTariff
 from lowmere.core.grid.site import Feeder
 from lowmere.core.live.record import DrawRecord
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
@@ -29,7 +31,7 @@ from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.records import Entry, Evidence, Head
 from lowmere.core.protocol.replica_list import ReplicaList
-from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap, Timings
+from lowmere.core.protocol.settings import Prices, Settings, Timings
 from lowmere.core.protocol.signer import Digest, Vote
 from lowmere.farm.keys import NewKeys
 from lowmere.replica.monitoring.openadr import OpenAdrLink
@@ -68,6 +70,7 @@ FIXED = {
     Rate: RATES[-1][0],
     RepeatingTariff: RepeatingTariff(*RATES),
     TariffTerms: TariffTerms(*RATES, DayAhead("entsoe", "BE", 1.5, 0.75), "EUR"),
+    CapSchedule: CapSchedule((Period("23:00", "08:00", ("sat",), (1,), cap_kw=0.5),), "Europe/Dublin"),
     Timings: Timings(4.0, 5.0, 1.0, 2.0, 0.5),
     Peer: Peer("a", "https://a:1", "https://a:2", "https://a:3"),
 }
@@ -78,9 +81,10 @@ def sample(kind: inspect.Type, field: str = "") -> object:
     """Each value follows from its field's name, so that two fields can't swap places unnoticed."""
     number = 10 + zlib.crc32(field.encode()) % 9973
     match kind:
+        case inspect.StructType() if kind.cls in FIXED:
+            return FIXED[kind.cls]
         case inspect.StructType():
-            fields = {each.name: sample(each.type, each.name) for each in kind.fields}
-            return FIXED.get(kind.cls) or kind.cls(**fields)
+            return kind.cls(**{each.name: sample(each.type, each.name) for each in kind.fields})
         case inspect.NamedTupleType():
             return kind.cls(*(sample(each.type, each.name) for each in kind.fields))
         case inspect.UnionType():

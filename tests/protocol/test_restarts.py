@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.grid.tariff import prices
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm.local import binding_share_kw
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Saved, SiteReading
 from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Query
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.price_book import PriceBook
-from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.protocol.settings import Prices, outlook_at
 from lowmere.core.secagg.field import WORD
 from lowmere.core.secagg.keeper import UNREADABLE
 from tests import one_farm

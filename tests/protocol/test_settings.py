@@ -1,6 +1,7 @@
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.site import DAY
-from lowmere.core.protocol.settings import Prices, TemporaryCap, outlook_at
+from lowmere.core.protocol.caps import TemporaryCap
+from lowmere.core.protocol.settings import Prices, outlook_at
 
 TODAY = 20_000 * DAY
 TARIFF = [

@@ -14,9 +14,10 @@ from lowmere.core.grid.time import Timetable
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.summed import farms_values
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Identity
-from lowmere.core.protocol.settings import Settings, TemporaryCap, Timings
+from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
 from lowmere.core.secagg.masks import Keyring
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import DayAhead, TariffTerms
-from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.core.protocol.settings import Prices
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.openadr.follower import store_event_caps

@@ -1,13 +1,12 @@
-"""`lowmere feeders`, `lowmere caps` and `lowmere meters`: feeders, their temporary caps and their meters."""
+"""`lowmere feeders` and `lowmere meters`: feeders and their meters."""
 
 import contextlib
 import math
-from datetime import UTC, datetime
 from typing import Annotated, get_args
 
 import typer
 
-from lowmere.cli.inputs import FeederId, Insist, Timezone
+from lowmere.cli.inputs import FeederId, Insist
 from lowmere.cli.operators import bound_tokens
 from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.core.grid.site import Guard
@@ -17,7 +16,6 @@ feeders = typer.Typer(
     name="feeders", help="Feeders: their permanent caps, cap checks and live loops.", no_args_is_help=True
 )
 meters = typer.Typer(name="meters", help="The meters of feeders and branches.", no_args_is_help=True)
-caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 
 
 BranchId = Annotated[str, typer.Argument(help="The branch's name on that feeder.")]
@@ -190,55 +188,6 @@ def show_check(api: ApiClient, feeder: FeederId) -> None:
         f"reserves: {found.unseen.in_words() if found.unseen else 'none, since it has two meters'}",
     ]
     api.show(found, "\n".join(lines))
-
-
-@caps.command("add")
-def add_cap(
-    api: ApiClient,
-    feeder: FeederId,
-    kw: CapKw,
-    start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
-    end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
-    timezone: Timezone = None,
-    branch: Annotated[str, typer.Option(help="Cap only this branch of the feeder.")] = "",
-    insist: Insist = False,
-) -> None:
-    """Lower a feeder's or a branch's cap, now or later. Shares scale with it."""
-    cap = {"cap_kw": kw, "start": _time(start, "--start", timezone), "end": _time(end, "--end", timezone)}
-    api.change("POST", f"{feeder_path(feeder)}/caps", {**cap, "branch_id": branch}, insist)
-
-
-@caps.command("list")
-def list_caps(api: ApiClient, feeder: FeederId) -> None:
-    """Show the temporary caps that are in force or to come."""
-    found = api.ask("GET", f"{feeder_path(feeder)}/caps")
-    lines = [
-        f"{cap['id']}  {cap['cap_kw']:g} kW from {cap['start']} until {cap['end'] or 'further notice'}"
-        + (f"  OpenADR event {cap['event_id']}" if cap["event_id"] else "")
-        + (f"  on branch {cap['branch_id']}" if cap["branch_id"] else "")
-        for cap in found
-    ]
-    api.show(found, "\n".join(lines) or "There are no temporary caps.")
-
-
-@caps.command()
-def cancel(
-    api: ApiClient, feeder: FeederId, id: Annotated[str, typer.Argument(help="The cap's id.")]
-) -> None:
-    """Cancel a temporary cap, by the id that `list` shows."""
-    api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
-
-
-def _time(text: str | None, option: str, timezone: str | None) -> datetime | None:
-    if text is None:
-        return None
-    from lowmere.runtime.tables.cells import unix_s
-    from lowmere.runtime.tables.times import zone_named
-
-    try:
-        return datetime.fromtimestamp(unix_s(text, zone=zone_named(timezone)), UTC)
-    except ValueError as error:
-        raise UserError(f"{option}: {error}") from None
 
 
 @meters.command("add")

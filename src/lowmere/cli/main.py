@@ -17,9 +17,10 @@ from typer.core import TyperGroup
 
 from lowmere.cli.apart import direct, part
 from lowmere.cli.backup import backup, recover, restore
+from lowmere.cli.caps import caps
 from lowmere.cli.farm import farm
 from lowmere.cli.farms import farms
-from lowmere.cli.feeders import caps, feeders, meters
+from lowmere.cli.feeders import feeders, meters
 from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
 from lowmere.cli.meter import meter

@@ -22,7 +22,9 @@ from lowmere.core.grid.plausibility import (
     temporary_cap_doubts,
 )
 from lowmere.core.grid.site import Branch, Feeder
+from lowmere.core.protocol.caps import usual_cap_kw
 from lowmere.core.protocol.price_book import terms_doubts
+from lowmere.provision.caps_file import known_target
 from lowmere.provision.rosters import (
     BRANCH_COLUMNS,
     CHECK_COLUMNS,
@@ -50,6 +52,7 @@ KNOWN_BRANCH_COLUMNS = (*BRANCH_COLUMNS, "firm_cap_kw", "meters")
 KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
+CAP_TARGET_COLUMNS = ("branch_id", "site_id", "direction")
 
 NEAR_MISS = 0.75  # difflib's likeness, which `backup` just has to `backup_kwh`
 SHOWN_DOUBTS = 5
@@ -159,10 +162,11 @@ class InputReview:
 
     def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
         """Reviews caps.csv against the feeders' usual caps."""
-        self.columns(path, CAP_COLUMNS, (*CAP_COLUMNS, "branch_id"))
+        self.columns(path, CAP_COLUMNS, (*CAP_COLUMNS, *CAP_TARGET_COLUMNS))
         for row in read_rows(path, CAP_COLUMNS):
-            cap_kw, (feeder, branch) = row.get("cap_kw", cells.finite), _place_of(row, feeders)
-            self.add(f"{path}, row {row.number}", temporary_cap_doubts(cap_kw, (branch or feeder).cap_kw))
+            cap_kw, (feeder, _) = row.get("cap_kw", cells.finite), _place_of(row, feeders)
+            if usual_kw := usual_cap_kw(feeder, *known_target(row, feeder)):
+                self.add(f"{path}, row {row.number}", temporary_cap_doubts(cap_kw, usual_kw))
 
 
 def _place_of(row: cells.Row, feeders: Sequence[Feeder]) -> tuple[Feeder, Branch | None]:

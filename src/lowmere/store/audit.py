@@ -10,8 +10,8 @@ from typing import ClassVar, NamedTuple
 
 from msgspec import Struct, to_builtins
 
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
 from lowmere.store.client import (

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.price_book import PriceBook, TariffTerms
 from lowmere.core.protocol.replica_list import verify_list
-from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
+from lowmere.core.protocol.settings import Prices, Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments

@@ -18,10 +18,11 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.price_book import PriceBook, TariffTerms
-from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.core.protocol.settings import Prices
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout

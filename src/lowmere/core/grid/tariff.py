@@ -3,11 +3,13 @@
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import chain, repeat
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.cap_schedule import CapSpan, Direction, lowest_kw
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY
 
@@ -17,7 +19,13 @@ PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to tr
 PRICE_FADE = 6 / 7  # a day: a farm's usual prices are those of about the last week
 PLAUSIBLE = 1.3  # times the highest import price in an outlook: the most that a usual one may be
 
-CapSpan = tuple[int, int, float]  # a temporary cap's first interval, the one after its last, and its kW
+
+class SiteLimit(NamedTuple):
+    """Caps that one farm holds by itself."""
+
+    site_id: str
+    direction: Direction
+    spans: tuple[CapSpan, ...]
 
 
 class TariffPrices(msgspec.Struct, frozen=True):
@@ -50,11 +58,23 @@ class RoundInputs(msgspec.Struct, frozen=True):
     export_cap_kw: float | msgspec.UnsetType = msgspec.UNSET
     later_ends: tuple[int, ...] = ()  # of `later_caps`; one that is missing lasts for good
     branches: tuple[tuple[str, float], ...] = ()  # each one's id and usual cap
+    export_caps: tuple[CapSpan, ...] | msgspec.UnsetType = msgspec.UNSET  # temporary ones, of the feeder
+    site_limits: tuple[SiteLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets only its own.
 
     @property
     def export_limit_kw(self) -> float:
-        """The export cap, or infinity if there is none."""
+        """The usual export cap, or infinity if there is none."""
         return np.inf if self.export_cap_kw is msgspec.UNSET else self.export_cap_kw
+
+    def export_limit_at(self, interval: int) -> float:
+        """The export cap in an interval, temporary ones included; infinity if there is none."""
+        during = (kw for start, end, kw in self.export_caps or () if start <= interval < end)
+        return min([self.export_limit_kw, *during])
+
+    def site_limit_kw(self, site_id: str, direction: Direction, first: int, count: int) -> Floats:
+        """A site's own limit in each of `count` intervals from `first`; infinity where it has none."""
+        own = (each for each in self.site_limits or () if each[:2] == (site_id, direction))
+        return lowest_kw((span for each in own for span in each.spans), first, count)
 
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
         """The caps of one of the feeder's branches, with no prices."""
@@ -63,13 +83,12 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
     def under(self, spans: Iterable[CapSpan]) -> "RoundInputs":
         """These inputs with their nominal cap, and these temporary ones."""
-        intervals, temporary_kw, later = self.now + np.arange(HORIZON), np.full(HORIZON, np.inf), []
-        for start, end, kw in spans:
-            during = (intervals >= start) & (intervals < end)
-            temporary_kw[during] = np.minimum(temporary_kw[during], kw)
-            if start < self.now + LATER_HORIZON and end > self.now + HORIZON:
-                later.append((max(start, self.now + HORIZON), float(kw), end))
-        later.sort()
+        temporary_kw = lowest_kw(spans := list(spans), self.now, HORIZON)
+        later = sorted(
+            (max(start, self.now + HORIZON), float(kw), end)
+            for start, end, kw in spans
+            if start < self.now + LATER_HORIZON and end > self.now + HORIZON
+        )
         return msgspec.structs.replace(
             self,
             cap_kw=pack(np.where(np.isfinite(temporary_kw), temporary_kw, self.nominal_cap_kw)),
@@ -97,10 +116,12 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
     def for_farm(self, site_id: str) -> "RoundInputs":
         """The owner's inputs, as this farm gets them."""
+        limits = tuple(each for each in self.site_limits or () if each.site_id == site_id)
+        own = msgspec.structs.replace(self, other_tariffs=(), site_limits=limits or msgspec.UNSET)
         for site_ids, tariff in self.other_tariffs:
             if site_id in site_ids:
-                return self.priced_by(tariff)
-        return msgspec.structs.replace(self, other_tariffs=())
+                return own.priced_by(tariff)
+        return own
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:

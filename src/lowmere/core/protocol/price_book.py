@@ -30,7 +30,8 @@ from lowmere.core.grid.plausibility import (
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder, Site, checked_id
 from lowmere.core.grid.tariff import RoundInputs, TariffPrices, prices
-from lowmere.core.protocol.settings import Prices, TemporaryCap, known_prices, outlook_at, round_prices
+from lowmere.core.protocol.caps import TemporaryCap, with_other_caps
+from lowmere.core.protocol.settings import Prices, known_prices, outlook_at, round_prices
 
 MARKET = "market:"  # starts the name under which a market's prices are stored
 MAX_DAYS = 1000  # of prices in one load, counting each tariff's: as many as fit in one transaction
@@ -162,7 +163,7 @@ class PriceBook:
         return np.where(np.isnan(rows), repeating.prices(first, count), rows) if repeating else rows
 
     def outlook(
-        self, now: int, feeder: Feeder, caps: Iterable[TemporaryCap], known_at: int = 0
+        self, now: int, feeder: Feeder, caps: Sequence[TemporaryCap], known_at: int = 0
     ) -> RoundInputs:
         """A feeder's `outlook_at` interval `now`, with the tariffs of all its farms."""
         farms: dict[str, list[Site]] = defaultdict(list)
@@ -182,6 +183,7 @@ class PriceBook:
             branches=tuple((each.branch_id, float(each.cap_kw)) for each in feeder.branches),
             export_cap_kw=UNSET if feeder.export_cap_kw is None else float(feeder.export_cap_kw),
         )
+        outlook = with_other_caps(outlook, feeder, caps, max(now, known_at))
         if len(farms) <= 1:
             return outlook
         return replace(outlook, reference_price=_mean_import_price(outlook, farms.values()))

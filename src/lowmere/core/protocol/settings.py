@@ -11,12 +11,12 @@ from lowmere.core.grid.arrays import Floats, pack, unpack
 from lowmere.core.grid.site import DAY, MAIN_TARIFF
 from lowmere.core.grid.tariff import (
     HORIZON,
-    LATER_HORIZON,
     PRICE_HISTORY,
     RoundInputs,
     TariffPrices,
 )
 from lowmere.core.grid.time import Timetable
+from lowmere.core.protocol.caps import TemporaryCap, with_import_caps
 
 MAX_CURRENCY = 20  # characters
 Seconds = Annotated[float, Meta(gt=0)]
@@ -123,52 +123,11 @@ def round_prices(blocks: Iterable[Prices], now: int, known_at: int) -> TariffPri
     return TariffPrices(pack(bought[:known]), pack(sold[:known]))
 
 
-AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
-
-
-class TemporaryCap(Struct, frozen=True, omit_defaults=True):
-    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
-
-    FORMAT: ClassVar[int] = 2
-
-    start: int
-    end: int
-    cap_kw: float
-    announced: int
-    event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
-    branch_id: str = ""  # of the branch that it caps; empty for the whole feeder
-    widened_s: float = 0.0  # by which `end` is later than the event's own
-
-    def as_of(self, now: int) -> "TemporaryCap":
-        """The cap with its start, as seen in interval `now`. The clock that stored it may have been fast."""
-        if self.start != AT_ONCE:
-            return self
-        return replace(self, start=min(self.announced + 1, now), announced=min(self.announced, now))
-
-
-def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
-    """The lowest of a feeder's own cap and the temporary ones that hold in interval `now`."""
-    own = (cap.as_of(now) for cap in caps if not cap.branch_id)
-    return min([cap_kw, *(cap.cap_kw for cap in own if max(cap.start, cap.announced) <= now < cap.end)])
-
-
 def outlook_at(
     now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap], known_at: int = 0
 ) -> RoundInputs:
     """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
     first, known_at = now - PRICE_HISTORY, max(now, known_at)
     prices = round_prices(tariff, now, known_at)
-    spans = [
-        (cap.branch_id, (cap.start, cap.end, float(cap.cap_kw)))
-        for cap in (each.as_of(known_at) for each in caps)
-        if cap.announced <= known_at and now < cap.end and cap.start < now + LATER_HORIZON
-    ]
-    return RoundInputs(
-        now,
-        first,
-        prices.import_price,
-        prices.export_price,
-        cap_kw,
-        b"",
-        branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id),
-    ).under(span for branch_id, span in spans if not branch_id)
+    outlook = RoundInputs(now, first, prices.import_price, prices.export_price, cap_kw, b"")
+    return with_import_caps(outlook, caps, known_at)

@@ -23,8 +23,9 @@ MAX_GROWTH = 2.0  # how many times the installed battery or connection a farm le
 def outlook_digest(outlook: RoundInputs) -> bytes:
     """The SHA-256 of the time and the caps that a check is about. It is the same on every tariff."""
     common = replace(outlook.without_prices(), nominal_cap_kw=float(outlook.nominal_cap_kw))
-    # No farm's values depend on the export cap, and the last release's outlooks have none.
-    return hashlib.sha256(encode(replace(common, export_cap_kw=UNSET))).digest()
+    # No farm's values depend on these, and the last release's outlooks lack them.
+    common = replace(common, export_cap_kw=UNSET, export_caps=UNSET, site_limits=UNSET)
+    return hashlib.sha256(encode(common)).digest()
 
 
 def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:

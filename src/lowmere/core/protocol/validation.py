@@ -43,10 +43,15 @@ def validate_outlook(outlook: RoundInputs) -> None:
             )
     _require_between("outlook.nominal_cap_kw", outlook.nominal_cap_kw, 0, math.nextafter(2.0**127, 0))
     _require_row("outlook.cap_kw", outlook.cap_kw, -MAX_FLOAT32, MAX_FLOAT32, HORIZON)
-    for _, (start, end, cap_kw) in outlook.branch_caps:
-        _require_between("outlook.branch_caps", cap_kw, 0, MAX_FLOAT32)
-        for interval in start, end:
-            _require_between("outlook.branch_caps", interval, -MAX_INTERVAL, MAX_INTERVAL)
+    for field, spans in (
+        ("outlook.branch_caps", [span for _, span in outlook.branch_caps]),
+        ("outlook.export_caps", outlook.export_caps or ()),
+        ("outlook.site_limits", [span for each in outlook.site_limits or () for span in each.spans]),
+    ):
+        for start, end, cap_kw in spans:
+            _require_between(field, cap_kw, 0, MAX_FLOAT32)
+            for interval in start, end:
+                _require_between(field, interval, -MAX_INTERVAL, MAX_INTERVAL)
     _require_between("outlook.export_cap_kw", outlook.export_limit_kw, 0, math.inf)
     for _, cap_kw in outlook.later_caps:
         _require_between("outlook.later_caps", cap_kw, -MAX_FLOAT32, MAX_FLOAT32)

@@ -22,7 +22,7 @@ def judge_breaches(
 ) -> None:
     """Judges every interval. `battery_kw` is each feeder's total by interval; NaN where unknown.
 
-    `farms_kw` is the same for each farm that is on a branch or under an export cap, with its curtailment.
+    `farms_kw` is the same for each farm that is under any other cap than that, with its curtailment.
     """
     accounting = Accounting(fleet, np.array(battery_kw).shape[1], operations)
     added_kw = np.zeros(accounting.load_kw.shape)

@@ -78,7 +78,7 @@ class FarmHistory:
         row = data.fleet.row(site_id)
         self._load_kw = data.fleet.demand_kw[row] - data.fleet.solar_kw[row]
         self._battery_kw = np.full(data.rounds * INTERVALS_PER_HOUR, np.nan)  # NaN with no record
-        self._curtails = data.fleet.feeder_of(site_id).export_cap_kw is not None
+        self._curtails = data.fleet.may_curtail(site_id)
         self._sun_kw = np.nan_to_num(data.fleet.solar_kw[row]) * self._curtails  # that it may throw away
         self._curtailed_kw = np.full_like(self._battery_kw, np.nan if self._curtails else 0.0)
         self._round = 1  # The history is whole before this one.
@@ -111,7 +111,8 @@ class FarmHistory:
         self._shares.testify()
         added_kw = self._known_battery_kw() + self._curtailed_kw
         self._observed.battery_kw = self._observed.battery_kw + added_kw
-        if self._curtails or self._site.branch_id:
+        has_own_cap = any(cap.site_id for cap in self._data.fleet.caps_over(self._site_id))
+        if self._curtails or self._site.branch_id or has_own_cap:
             self._observed.added_kw[self._site_id] = added_kw
         self._observed.steps_kw = self._observed.steps_kw + self._steps_kw
         if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.

@@ -127,7 +127,11 @@ class RunData:
         now = self.start_of(round)
         intervals, cap_kw = now + np.arange(DAY), np.full(DAY, np.inf)
         for cap in self.fleet.caps:
-            if cap.feeder_id == feeder_id and cap.branch_id == branch_id and cap.announced <= now:
+            if (
+                cap.feeder_id == feeder_id
+                and cap.target == ("import", branch_id, "")
+                and cap.announced <= now
+            ):
                 during = (cap.start <= intervals) & (intervals < cap.end)
                 cap_kw[during] = np.minimum(cap_kw[during], cap.cap_kw)
         return np.roll(np.where(np.isfinite(cap_kw), cap_kw, nominal_kw), now % DAY)
@@ -137,13 +141,16 @@ class RunData:
         caps = (
             cap
             for cap in self.fleet.caps
-            if cap.feeder_id == feeder.feeder_id and not cap.branch_id and cap.announced < interval
+            if cap.feeder_id == feeder.feeder_id
+            and cap.target == ("import", "", "")
+            and cap.announced < interval
         )
         return min((cap.cap_kw for cap in caps if cap.start <= interval < cap.end), default=feeder.cap_kw)
 
     def _sudden(self, feeder_id: str) -> list[int]:
         """The rounds in whose course a cap was announced that starts by the time that the next one opens."""
-        caps = [(cap, self.round_at(cap.announced)) for cap in self.fleet.caps if cap.feeder_id == feeder_id]
+        summed = (cap for cap in self.fleet.caps if cap.direction == "import" and not cap.site_id)
+        caps = [(cap, self.round_at(cap.announced)) for cap in summed if cap.feeder_id == feeder_id]
         return [
             n for cap, n in caps if cap.announced > self.start_of(n) and cap.start <= self.start_of(n + 1)
         ]

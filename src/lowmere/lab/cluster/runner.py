@@ -18,9 +18,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.protocol.caps import TemporaryCap, with_other_caps
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Dispatch
-from lowmere.core.protocol.settings import TemporaryCap, Timings, outlook_at
+from lowmere.core.protocol.settings import Timings, outlook_at
 from lowmere.errors import UserError
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
@@ -174,7 +175,8 @@ class Runner:
             share_through = self._round if announced[feeder.feeder_id] else 0
             with contextlib.suppress(StoreUnavailable):
                 await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps, share_through))
-                outlooks[feeder.feeder_id] = outlook_at(first, feeder.cap_kw, (), caps)
+                outlook = outlook_at(first, feeder.cap_kw, (), caps)
+                outlooks[feeder.feeder_id] = with_other_caps(outlook, feeder, caps, first)
         await self._server.ask_hosts(lambda _: control.AwaitInputs(outlooks, wait_s))
 
     async def _begin(self, round: int) -> set[str]:

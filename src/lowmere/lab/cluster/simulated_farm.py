@@ -105,9 +105,9 @@ class SimulatedFarm:
         heard = self.round_client.machine.limits.outlook
         if not (outlook and heard and self.link.to_owner):
             return False
-        return any(
-            getattr(heard, name) != getattr(outlook, name) for name in ("cap_kw", "later_caps", "branch_caps")
-        )
+        own = outlook.for_farm(self.round_client.machine.site.site_id)
+        names = "cap_kw", "later_caps", "branch_caps", "export_caps", "site_limits"
+        return any(getattr(heard, name) != getattr(own, name) for name in names)
 
     def end_hour(self) -> control.Hour | None:
         """What the farm did in the hour. None if it took no step, and saved no version."""

@@ -298,7 +298,7 @@ class Simulation:
             None
             if hours is None
             else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
-            feeder.export_cap_kw is not None,
+            fleet.may_curtail(site_id),
         )
 
     def _stored_kwh(self, site_id: str, hours: int) -> float:

@@ -14,13 +14,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.cap_schedule import Direction, Target
 from lowmere.core.grid.plausibility import USUAL_PRICE, Doubt, load_doubts
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAIN_TARIFF, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
 from lowmere.core.grid.time import checked_timezone
 from lowmere.core.protocol.codec import encode
 from lowmere.lab.fleet.tariffs import Tariff, read_tariffs, terms_files
 from lowmere.lab.fleet.traces import read_span, read_traces, write_traces
-from lowmere.provision.review import CAP_COLUMNS, InputReview
+from lowmere.provision.caps_file import known_target
+from lowmere.provision.review import CAP_COLUMNS, CAP_TARGET_COLUMNS, InputReview
 from lowmere.provision.rosters import (
     BRANCH_COLUMNS,
     BRANCHES_FILE,
@@ -33,7 +35,6 @@ from lowmere.provision.rosters import (
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
-    known_branch,
     known_feeder,
     read_rosters,
 )
@@ -53,6 +54,8 @@ LATER_FIELDS = [
     ("branches", ()),
     ("export_cap_kw", None),
     ("meters", 0),
+    ("site_id", ""),
+    ("direction", "import"),
 ]  # that rosters have gained since run format 2, with their defaults
 MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 
@@ -65,7 +68,18 @@ class CapChange(Struct, frozen=True):
     end: int
     cap_kw: float
     announced: int
-    branch_id: str = ""  # empty for the whole feeder
+    branch_id: str = ""  # empty for the whole feeder, or for one site
+    site_id: str = ""
+    direction: Direction = "import"
+
+    @property
+    def target(self) -> Target:
+        """What it caps on its feeder: the direction, the branch and the site."""
+        return self.direction, self.branch_id, self.site_id
+
+    def covers(self, site: Site) -> bool:
+        """Whether a site of its feeder is under it."""
+        return self.site_id in ("", site.site_id) and self.branch_id in ("", site.branch_id)
 
 
 class FleetSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -128,6 +142,16 @@ class Fleet:
         return np.array([each.import_price[columns] for each in tariffs]), np.array(
             [each.export_price[columns] for each in tariffs]
         )
+
+    def caps_over(self, site_id: str) -> list[CapChange]:
+        """The temporary caps that a site is under."""
+        feeder_id, site = self.feeder_of(site_id).feeder_id, self.site(site_id)
+        return [cap for cap in self.caps if cap.feeder_id == feeder_id and cap.covers(site)]
+
+    def may_curtail(self, site_id: str) -> bool:
+        """Whether a site is ever under a cap on export."""
+        is_timed = any(cap.direction == "export" for cap in self.caps_over(site_id))
+        return is_timed or self.feeder_of(site_id).export_cap_kw is not None
 
     def money(self, amount: float) -> str:
         """The amount as text, in whole units of the tariff's currency."""
@@ -295,7 +319,7 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     if fleet.timezone != _timezone(folder, fleet.tariffs):
         write_config(folder / "fleet.toml", FleetSettings(fleet.timezone))
     if fleet.caps:
-        write_csv(folder / "caps.csv", (*CAP_COLUMNS, "branch_id"), map(_cap_cells, fleet.caps))
+        write_csv(folder / "caps.csv", (*CAP_COLUMNS, *CAP_TARGET_COLUMNS), map(_cap_cells, fleet.caps))
     else:
         (folder / "caps.csv").unlink(missing_ok=True)
     write_traces(
@@ -324,7 +348,8 @@ def _read_caps(path: Path, listed: Sequence[Feeder]) -> list[CapChange]:
         )
         if change.end <= change.start:
             raise row.bad("end", f"found {row.cells['end']}; expected a time after {row.cells['start']}")
-        changes.append(replace(change, branch_id=known_branch(row, feeders[change.feeder_id])))
+        direction, branch_id, site_id = known_target(row, feeders[change.feeder_id])
+        changes.append(replace(change, branch_id=branch_id, site_id=site_id, direction=direction))
     return changes
 
 
@@ -368,4 +393,6 @@ def _cap_cells(cap: CapChange) -> tuple[object, ...]:
         cap.cap_kw,
         time_of(cap.announced),
         cap.branch_id,
+        cap.site_id,
+        cap.direction,
     )

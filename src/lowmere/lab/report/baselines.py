@@ -31,6 +31,9 @@ def planning_alone(accounts: Accounting, part: float = 1.0) -> Floats:
             for site in feeder.on_branch(branch).sites:
                 row, scale = fleet.row(site.site_id), (held.cap_kw / branch.cap_kw).clip(max=1)
                 share_kw[row] = np.minimum(share_kw[row], site.share_kw * scale)
+        if held.name.startswith("site "):
+            row = fleet.row(held.name.removeprefix("site "))
+            share_kw[row] = np.minimum(share_kw[row], held.cap_kw)
     if part == 1:
         return _dispatch(accounts, share_kw, accounts.import_kw)
     nominal_kw = np.array([fleet.site(site_id).share_kw for site_id in fleet.site_ids])

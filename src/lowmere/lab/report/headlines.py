@@ -34,7 +34,8 @@ def answers(found: Findings, battery_price: float | None = None) -> list[Headlin
 
 def _cap_answer(found: Findings) -> Headline:
     ours = found.lowmere
-    imports = (each for each in found.accounts.caps(found.uncoordinated.added_kw) if each.name != "export")
+    caps = found.accounts.caps(found.uncoordinated.added_kw)
+    imports = (each for each in caps if not each.name.startswith(("export", "site")))
     worst = max(imports, key=lambda each: each.peak_over_cap)
     detail = f"The peak was {ours.peak_over_cap:.1%} of the cap. "
     detail += f"Uncoordinated batteries would reach {worst.peak_over_cap:.0%}"

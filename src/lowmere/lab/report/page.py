@@ -89,8 +89,8 @@ def _cap_section(found: Findings) -> Iterable[str]:
     yield table(["All feeders" if many else "", *columns], rows)
     if len(found.lowmere.caps) > len(accounts.rows):
         yield (
-            "<p>Breaches and hours count the caps on branches and on export too. The other rows are given a "
-            "perfect limiter on their solar.</p>"
+            "<p>Breaches and hours count the caps on branches, sites and export too. The other rows are "
+            "given a perfect limiter on their solar.</p>"
         )
     if many:
         yield _feeder_table(found)

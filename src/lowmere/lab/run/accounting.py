@@ -7,16 +7,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.cap_schedule import Target, lowest_kw
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.export import export_share, hidden_export_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.caps import FEEDERS_IMPORT
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.run.operated_caps import layouts_of, with_operated_caps
-from lowmere.lab.run.scenario import first_interval_of, temporary_caps
+from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import Layout, OperatorActionLog
 
 SLACK_KW = 0.01
+
+Rows = NDArray[np.int64]
 
 
 class Powers(NamedTuple):
@@ -36,7 +40,7 @@ class Held(NamedTuple):
     """One cap through a run. Arrays are by interval, and the cap is infinite while there is none."""
 
     feeder_id: str
-    name: str  # "import", "export" or "branch ID"
+    name: str  # "import", "export", "branch ID" or "site ID"; or "export of" and one of the last two
     kw: Floats
     cap_kw: Floats
     breached: NDArray[np.bool_]
@@ -123,8 +127,10 @@ class Accounting:
         """A rival's dispatch. A perfect limiter holds any export cap for it, by one cut in every export."""
         draw_kw, curtailed_kw = self.load_kw + battery_kw, np.zeros(battery_kw.shape)
         for number, rows in enumerate(self.rows):
-            over_kw = -draw_kw[rows].sum(0) - self._export_cap_kw(number)
-            curtailed_kw[rows] = _spread(over_kw, (-draw_kw[rows]).clip(0) * self.curtails[rows, None])
+            for own, cap_kw in (*self._inner_export_caps(number), (rows, self._export_cap_kw(number))):
+                export_kw = -draw_kw[own] - curtailed_kw[own]
+                most_kw = export_kw.clip(0) * self.curtails[own, None]
+                curtailed_kw[own] += _spread(export_kw.sum(0) - cap_kw, most_kw)
         return Powers(battery_kw, np.zeros(battery_kw.shape), curtailed_kw)
 
     def savings(self, powers: Powers) -> Floats:
@@ -163,10 +169,16 @@ class Accounting:
         A farm that stored its own surplus would have lost that first.
         """
         curtailed_kw = powers.curtailed_kw.copy()
-        for number, rows in enumerate(self.rows):
-            exported_kw = -self.idle_kw[number] - powers.added_kw[rows].sum(0)
-            over_kw = -self.idle_kw[number] - np.maximum(self._exportable_kw(number), exported_kw)
+        limits = (
+            limit
+            for number, rows in enumerate(self.rows)
+            for limit in (*self._inner_export_caps(number), (rows, self._exportable_kw(number)))
+        )
+        for rows, exportable_kw in limits:
+            idle_kw = self.load_kw[rows].sum(0)
+            over_kw = -idle_kw - np.maximum(exportable_kw, -idle_kw - powers.added_kw[rows].sum(0))
             more_kw = np.minimum(over_kw, powers.battery_kw[rows].sum(0))
+            more_kw -= (curtailed_kw[rows] - powers.curtailed_kw[rows]).sum(0)  # for an inner limit
             for most_kw in powers.battery_kw[rows], np.inf:
                 export_kw = -(self.load_kw[rows] + curtailed_kw[rows]) * self.curtails[rows, None]
                 curtailed_kw[rows] += (lost_kw := _spread(more_kw, np.minimum(export_kw, most_kw).clip(0)))
@@ -179,8 +191,9 @@ class Accounting:
         if feeder.has_two_meters or (share := export_share(feeder)) is None:
             return cap_kw
         rows, export_kw = self.rows[number], np.array([site.connection_kw[1] for site in feeder.sites])
-        shares_kw = np.where(self.curtails[rows], share * export_kw, np.inf)
-        by_shares_kw = np.minimum(-self.load_kw[rows], shares_kw[:, None]).sum(0)
+        shares_kw = np.outer(share * export_kw, cap_kw >= (feeder.export_cap_kw or 0.0))
+        shares_kw[~self.curtails[rows]] = np.inf
+        by_shares_kw = np.minimum(-self.load_kw[rows], shares_kw).sum(0)
         by_leases_kw = cap_kw - hidden_export_kw(feeder, farm_bounds(feeder, CheckState()))
         exportable_kw: Floats = np.clip(by_shares_kw, by_leases_kw, cap_kw)
         return exportable_kw
@@ -193,23 +206,47 @@ class Accounting:
                 was, now = before.branches.get(branch_id), after.branches.get(branch_id)
                 if was and now and was[1] == now[1]:
                     rows = np.isin(self.fleet.site_ids, now[1])
-                    whole_kw = _caps_kw(self.fleet, feeder_id, max(was[0], now[0]), self.intervals, branch_id)
+                    whole_kw = _caps_kw(
+                        self.fleet, feeder_id, max(was[0], now[0]), self.intervals, ("import", branch_id, "")
+                    )
                     cap_kw[span] = whole_kw[span]
                     idle_kw[span] = self.load_kw[rows, span].sum(0)
                     kw[span] = idle_kw[span] + added_kw[rows, span].sum(0)
             breached = kw > np.maximum(cap_kw, idle_kw) + SLACK_KW
             yield Held(feeder_id, f"branch {branch_id}", kw, cap_kw, breached)
         if any(layout.export_cap_kw is not None for layout in layouts):
-            kw = -self.idle_kw[number] - added_kw[self.rows[number]].sum(0)
-            cap_kw = self._export_cap_kw(number)
-            breached = kw - self.gap_export_kw[self.rows[number]].sum(0) > cap_kw + SLACK_KW
-            yield Held(feeder_id, "export", kw, cap_kw, breached, (kw > cap_kw + SLACK_KW) & ~breached)
+            yield self._export(feeder_id, "export", self.rows[number], self._export_cap_kw(number), added_kw)
+        for (direction, branch_id, site_id), own, cap_kw in self._inner_caps(number):
+            name = f"site {site_id}" if site_id else f"branch {branch_id}"
+            if direction == "export":
+                yield self._export(feeder_id, f"export of {name}", own, cap_kw, added_kw)
+            else:
+                kw = (idle_kw := self.load_kw[own].sum(0)) + added_kw[own].sum(0)
+                yield Held(feeder_id, name, kw, cap_kw, kw > np.maximum(cap_kw, idle_kw) + SLACK_KW)
+
+    def _export(self, feeder_id: str, name: str, rows: Rows, cap_kw: Floats, added_kw: Floats) -> Held:
+        kw = -self.load_kw[rows].sum(0) - added_kw[rows].sum(0)
+        breached = kw - self.gap_export_kw[rows].sum(0) > cap_kw + SLACK_KW
+        return Held(feeder_id, name, kw, cap_kw, breached, (kw > cap_kw + SLACK_KW) & ~breached)
+
+    def _inner_caps(self, number: int) -> Iterator[tuple[Target, Rows, Floats]]:
+        """The temporary caps on a feeder's single sites, and then those on its branches' export."""
+        feeder = self.fleet.feeders[number]
+        caps = {cap.target: cap for cap in self.fleet.caps if cap.feeder_id == feeder.feeder_id}
+        for target, cap in sorted(caps.items(), key=lambda each: not each[1].site_id):
+            if cap.site_id or (cap.branch_id and cap.direction == "export"):
+                rows = self.rows[number][[cap.covers(site) for site in feeder.sites]]
+                yield target, rows, _caps_kw(self.fleet, feeder.feeder_id, np.inf, self.intervals, target)
+
+    def _inner_export_caps(self, number: int) -> list[tuple[Rows, Floats]]:
+        return [(rows, kw) for (direction, *_), rows, kw in self._inner_caps(number) if direction == "export"]
 
     def _export_cap_kw(self, number: int) -> Floats:
-        cap_kw = np.full(self.intervals, np.inf)
+        feeder_id, cap_kw = self.fleet.feeders[number].feeder_id, np.full(self.intervals, np.inf)
+        timed_kw = _caps_kw(self.fleet, feeder_id, np.inf, self.intervals, ("export", "", ""))
         for span, before, after in self._periods(number):
             if before.export_cap_kw is not None and after.export_cap_kw is not None:
-                cap_kw[span] = max(before.export_cap_kw, after.export_cap_kw)
+                cap_kw[span] = np.minimum(max(before.export_cap_kw, after.export_cap_kw), timed_kw[span])
         return cap_kw
 
     def _periods(self, number: int) -> Iterator[tuple[slice, Layout, Layout]]:
@@ -242,9 +279,9 @@ def _filled(load_kw: Floats) -> Floats:
     return np.interp(np.arange(len(load_kw)), seen, load_kw[seen]) if len(seen) else np.zeros(len(load_kw))
 
 
-def _caps_kw(fleet: Fleet, feeder_id: str, nominal_kw: float, count: int, branch_id: str = "") -> Floats:
-    intervals, temporary_kw = first_interval_of(fleet, 1) + np.arange(count), np.full(count, np.inf)
-    for cap in temporary_caps(fleet, feeder_id):
-        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.branch_id == branch_id)
-        temporary_kw[during] = np.minimum(temporary_kw[during], cap.cap_kw)
+def _caps_kw(
+    fleet: Fleet, feeder_id: str, nominal_kw: float, count: int, target: Target = FEEDERS_IMPORT
+) -> Floats:
+    own = (cap for cap in fleet.caps if (cap.feeder_id, cap.target) == (feeder_id, target))
+    temporary_kw = lowest_kw(((c.start, c.end, c.cap_kw) for c in own), first_interval_of(fleet, 1), count)
     return np.where(np.isfinite(temporary_kw), temporary_kw, nominal_kw)

@@ -7,6 +7,8 @@ import dataclasses
 import re
 from datetime import UTC, datetime
 
+from msgspec.structs import replace
+
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import CapChange, Fleet
@@ -15,7 +17,8 @@ from lowmere.lab.run.store_records import Layout, OperatorActionLog
 from lowmere.store.audit import AuditEntry, AuditKind
 
 _SPAN = re.compile(
-    r" kW(?: on branch .+)? from (?P<start>[-\d :]+) UTC until (?:(?P<end>[-\d :]+) UTC|further notice)$"
+    r" kW(?P<export> of export)?(?: on (?P<kind>branch|site) .+)?"
+    r" from (?P<start>[-\d :]+) UTC until (?:(?P<end>[-\d :]+) UTC|further notice)$"
 )
 CAP_CHANGES = AuditKind.CAP, AuditKind.CAP_CANCELLED, AuditKind.NOMINAL_CAP
 
@@ -34,30 +37,28 @@ def with_operated_caps(fleet: Fleet, operations: OperatorActionLog) -> Fleet:
             continue
         if not (feeder_id := next((each for each in listed_kw if is_about(change, each)), None)):
             continue  # It was added during the run, and has no farm of the fleet's.
-        branch_id = change.target[len(feeder_id) + 1 :]
         if change.kind is AuditKind.CAP:
-            start, end = _span(change, last)
-            caps.append(CapChange(feeder_id, start, end, change.value, max(start, now), branch_id))
+            cap = _described(change, feeder_id, last)
+            caps.append(replace(cap, announced=max(cap.start, now)))
         elif change.kind is AuditKind.CAP_CANCELLED:
-            named = feeder_id, branch_id, _span(change, last)[0], change.value
-            same = [c for c in caps if (c.feeder_id, c.branch_id, c.start, c.cap_kw) == named and c.end > now]
-            if cap := next(
-                (cap for cap in same if cap.end == _span(change, last)[1]), same[0] if same else None
-            ):
-                caps[caps.index(cap)] = _until(cap, now)
+            named = _described(change, feeder_id, last)
+            same = [c for c in caps if replace(c, end=named.end, announced=0) == named and c.end > now]
+            if found := next((c for c in same if c.end == named.end), same[0] if same else None):
+                caps[caps.index(found)] = replace(found, end=now)
         elif change.kind is AuditKind.NOMINAL_CAP:
             before = nominal.get(change.target)
             if change.value < (before.cap_kw if before else listed_kw[change.target]):
                 now = first_interval_of(fleet, action.round + 1)
-            caps += [_until(before, now)] if before else []
+            caps += [replace(before, end=now)] if before else []
             nominal[change.target] = CapChange(change.target, now, last, change.value, announced=now)
     return dataclasses.replace(fleet, caps=(*caps, *nominal.values()))
 
 
 def is_about(change: AuditEntry, feeder_id: str) -> bool:
-    """Whether a change's target is this feeder, or the change is a cap on one of its branches."""
-    branch_id = change.target.removeprefix(f"{feeder_id}/")
-    return change.target == feeder_id or f" kW on branch {branch_id} from " in change.what
+    """Whether a change's target is this feeder, or the change is a cap on one of its branches or sites."""
+    part = change.target.removeprefix(f"{feeder_id}/")
+    places = (f" on {kind} {part} from " for kind in ("branch", "site"))
+    return change.target == feeder_id or any(place in change.what for place in places)
 
 
 def layouts_of(fleet: Fleet, operations: OperatorActionLog) -> list[dict[int, Layout]]:
@@ -69,15 +70,14 @@ def layouts_of(fleet: Fleet, operations: OperatorActionLog) -> list[dict[int, La
     return list(layouts.values())
 
 
-def _until(cap: CapChange, end: int) -> CapChange:
-    return CapChange(cap.feeder_id, cap.start, end, cap.cap_kw, cap.announced, cap.branch_id)
-
-
-def _span(change: AuditEntry, last: int) -> tuple[int, int]:
-    """The cap's first interval, and the one after its last."""
-    if not (found := _SPAN.search(change.what)):
+def _described(change: AuditEntry, feeder_id: str, last: int) -> CapChange:
+    """The one cap that a change set or cancelled."""
+    if not (found := _SPAN.search(change.what)) or "by a schedule" in change.what:
         raise UserError(f"the run's record of changes gives no times for a cap: {change.what!r}")
-    return _interval(found["start"]), _interval(found["end"]) if found["end"] else last
+    part, end = change.target[len(feeder_id) + 1 :], _interval(found["end"]) if found["end"] else last
+    branch_id, site_id = ("", part) if found["kind"] == "site" else (part, "")
+    cap = CapChange(feeder_id, _interval(found["start"]), end, change.value or 0.0, 0, branch_id, site_id)
+    return replace(cap, direction="export") if found["export"] else cap
 
 
 def _interval(text: str) -> int:

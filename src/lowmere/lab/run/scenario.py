@@ -5,8 +5,9 @@ import hashlib
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S, Timetable
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.price_book import PriceBook
-from lowmere.core.protocol.settings import Prices, TemporaryCap
+from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.learning.rules import rule_names
@@ -53,7 +54,16 @@ def price_book(fleet: Fleet) -> PriceBook:
 def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:
     """The fleet's temporary caps on one feeder."""
     return [
-        TemporaryCap(cap.start, cap.end, cap.cap_kw, cap.announced, branch_id=cap.branch_id)
+        TemporaryCap(
+            cap.start,
+            cap.end,
+            cap.cap_kw,
+            cap.announced,
+            "",
+            cap.branch_id,
+            site_id=cap.site_id,
+            direction=cap.direction,
+        )
         for cap in fleet.caps
         if cap.feeder_id == feeder_id
     ]
@@ -69,5 +79,6 @@ def announced_in_mid_round(fleet: Fleet, interval: int) -> dict[str, bool]:
     if interval == first_interval_of(fleet, round):
         return {}
     caps = [cap for cap in fleet.caps if cap.announced == interval < cap.end]
-    sudden = {cap.feeder_id for cap in caps if cap.start * INTERVAL_S < timetable.checked_by(round + 1)}
+    checked = (cap for cap in caps if cap.direction == "import" and not cap.site_id)
+    sudden = {cap.feeder_id for cap in checked if cap.start * INTERVAL_S < timetable.checked_by(round + 1)}
     return {cap.feeder_id: cap.feeder_id in sudden for cap in caps}

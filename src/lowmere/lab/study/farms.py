@@ -53,7 +53,7 @@ class StudyFarm:
         traces = fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
         self.site = SimulatedSite(site.battery, *traces, battery_lag_s(fleet.feeder_of(site_id), faults))
         self.machine = FarmMachine(site, identity, Saved(site=site))
-        self.machine.battery.can_curtail = fleet.feeder_of(site_id).export_cap_kw is not None
+        self.machine.battery.can_curtail = fleet.may_curtail(site_id)
         self.machine.battery.inverter.took_limit = True
         self.is_lost = False  # as a keeper, for the rest of the round's check
         self.faults.spoiler.attach(self.machine)

@@ -1,21 +1,32 @@
-"""Routes to list, set and cancel temporary caps. Farms' shares scale with them."""
+"""Routes to list, set and cancel temporary caps."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import datetime
-from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.plausibility import temporary_cap_doubts
+from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import LATER_HORIZON
 from lowmere.core.grid.time import MAX_SKEW_S, time_at
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.settings import AT_ONCE, TemporaryCap
 from lowmere.errors import UserError
+from lowmere.replica.api import new_caps
 from lowmere.replica.api.feeders import named_feeders, read_settings
-from lowmere.replica.api.routes import Done, NotFound, RequestContext, Routes, Transaction, refuse_doubts
+from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
+from lowmere.replica.api.routes import (
+    Conflict,
+    Done,
+    NotFound,
+    RequestContext,
+    Routes,
+    Transaction,
+    refuse_doubts,
+)
+from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.ownership.clock_guard import is_in_the_future
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
@@ -24,22 +35,11 @@ from lowmere.store.audit import AuditEvent, AuditKind, cap_id
 from lowmere.store.client import Get, Item, Put, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.upgrade import is_upgraded
 
 routes = Routes(use_the_clock=True)
-Time = Annotated[datetime, Meta(tz=True)]
-NO_END = 2**31
-LEAST_CAP_KW = 1.0  # A cap of 0 is taken as this, since shares and signals are fractions of the cap.
 MOST_IN_WORDS = 3
-LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
-
-
-class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
-    """A lower cap for a feeder or one of its branches, for a time."""
-
-    cap_kw: Annotated[float, Meta(ge=0)]  # 0 is taken as 1 kW
-    start: Time | None = None  # None: now
-    end: Time | None = None  # None: until it is cancelled
-    branch_id: str = ""  # empty: the whole feeder
+MOST_STORED = 5000  # caps and periods of schedules, on one feeder
 
 
 class ListedCap(Struct, frozen=True):
@@ -50,7 +50,10 @@ class ListedCap(Struct, frozen=True):
     start: datetime
     end: datetime | None
     event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
-    branch_id: str = ""  # empty for the whole feeder
+    branch_id: str = ""  # empty for the whole feeder, or for one site
+    site_id: str = ""
+    direction: Direction = "import"
+    schedule: CapSchedule | None = None  # If it has one, `cap_kw` is the lowest in that.
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
@@ -70,39 +73,117 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
 async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
 
-    The live signal and farms' shares go by it from its start. If it starts before a round can be
-    checked against it, farms go to their shares until then.
+    The live signal and farms' shares go by it from its start. If a cap on summed import starts before a
+    round can be checked against it, farms go to their shares until then.
     """
+    return await _add(call, feeder_id, [body], insist)
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/caps/load", role="operator")
+async def load_caps(
+    call: RequestContext,
+    feeder_id: str,
+    body: list[NewTemporaryCap],
+    insist: bool = False,
+    dry_run: bool = False,
+) -> Done:
+    """Set several caps, all or none. Those that have ended, or that are set already, are passed over."""
+    coming = [each for each in body if not each.end or each.end.timestamp() > call.clock.now_s()]
+    if not coming:
+        raise UserError("every one of these caps has ended")
+    return await _add(call, feeder_id, coming, insist, is_load=True, is_dry_run=dry_run)
+
+
+async def _add(
+    call: RequestContext,
+    feeder_id: str,
+    asked: Sequence[NewTemporaryCap],
+    insist: bool,
+    is_load: bool = False,
+    is_dry_run: bool = False,
+) -> Done:
     await named_feeders(call.client, feeder_id)
-    keys = layout.FeederKeys(feeder_id)
+    keys, timezone = layout.FeederKeys(feeder_id), (await read_settings(call)).timezone
     (roster,), stored = await call.read(keys.roster, keys.caps)
-    feeder = decode(roster.value, Feeder)
-    if body.branch_id:
-        if not (branch := next((each for each in feeder.branches if each.branch_id == body.branch_id), None)):
-            raise NotFound(f"feeder {feeder_id} has no branch {body.branch_id[:80]}")
-        feeder = feeder.on_branch(branch)
-    cap = _checked(body, call.clock.now_s(), feeder.cap_kw)
-    refuse_doubts(temporary_cap_doubts(body.cap_kw, feeder.cap_kw), insist)
-    writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
-    caps = caps_in(stored, now := cap.announced)
-    while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
-        cap = replace(cap.as_of(NO_END), announced=cap.announced - 1)
-    writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *caps, cap])))
-    words = _in_words(cap)
-    message = f"{feeder_id} is capped at {words}.{consequence}"
-    overlapping = (
-        c for c in caps if c.branch_id == cap.branch_id and c.start < cap.end and cap.start < c.end
+    feeder, now_s = decode(roster.value, Feeder), call.clock.now_s()
+    _refuse_too_many(sum(len(each.caps_kw) for each in asked))
+    new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
+    software = {}
+    if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
+        if not await is_upgraded(call.client):
+            raise Conflict("caps on export, on one site or by a schedule need every replica to be upgraded")
+        software = {
+            name: each.software for name, each in (await read_reports(call.client, feeder_id)).items()
+        }
+    refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, software)), insist)
+
+    before = caps_in(stored, now := new[0].announced)
+    if is_load:
+        known = {_as_asked(cap, now + 1) for cap in before}
+        if not (new := [cap for cap in dict.fromkeys(new) if _as_asked(cap, now + 1) not in known]):
+            return Done(f"{feeder_id} has these caps already.")
+    scheduled = {cap.target for cap in new if cap.schedule}
+    replaced = [cap for cap in before if cap.schedule and cap.target in scheduled]
+    kept = [cap for cap in before if cap not in replaced]
+    new = [_with_an_id_of_its_own(cap, set(kept)) for cap in new[:1]] + new[1:]
+    _refuse_too_many(sum(len(cap.schedule.periods) if cap.schedule else 1 for cap in kept + new))
+
+    writes, consequence = await fall_back_until_checked(call, feeder_id, _first_cut_s(new, now + 1))
+    writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))
+    words = caps_in_words(new)
+    message = f"{feeder_id} is capped at {words}.{consequence}{_remarks(new, kept, feeder)}"
+    message += f" That replaces {caps_in_words(replaced)}." if replaced else ""
+    what = AuditEvent(
+        f"capped {feeder_id} at {words}",
+        AuditKind.CAP,
+        _target(feeder_id, new[0]) if len(new) == 1 else feeder_id,
+        min(cap.cap_kw for cap in new),
+        tuple(map(cap_id, new)),
     )
-    if lower := [each for each in overlapping if each.cap_kw < cap.cap_kw]:
-        message += f" A lower cap still holds: {caps_in_words(lower)}."
-    if cap.cap_kw < feeder.lowest_cap_kw:
-        message += (
-            f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "
+    if not is_dry_run:
+        await call.commit(what, *writes)
+    return Done(message)
+
+
+def _refuse_too_many(count: int) -> None:
+    if count > MOST_STORED:
+        raise UserError(f"a feeder may have {MOST_STORED:,} caps and rows of schedules, and not {count:,}")
+
+
+def _as_asked(cap: TemporaryCap, now: int) -> TemporaryCap:
+    """The cap, without what depends on when it was set."""
+    return replace(cap, start=max(cap.start, now), announced=0)
+
+
+def _with_an_id_of_its_own(cap: TemporaryCap, others: Collection[TemporaryCap]) -> TemporaryCap:
+    """An id is a hash of its cap, and one that was announced earlier acts the same."""
+    while cap in others:
+        cap = replace(cap.as_of(NO_END), announced=cap.announced - 1)
+    return cap
+
+
+def _first_cut_s(caps: Sequence[TemporaryCap], now: int) -> float:
+    """When the first of these caps that rounds must check begins."""
+    spans = (span for cap in caps if cap.is_checked_by_rounds for span in cap.spans(now, now + LATER_HORIZON))
+    return min((start * INTERVAL_S for start, _, _ in spans), default=math.inf)
+
+
+def _remarks(new: Sequence[TemporaryCap], kept: Sequence[TemporaryCap], feeder: Feeder) -> str:
+    """Sentences on what else binds, and on what farms must hear first."""
+    text, cap = "", new[0]
+    overlapping = (c for c in kept if c.target == cap.target and c.start < cap.end and cap.start < c.end)
+    if len(new) == 1 and (lower := [each for each in overlapping if each.cap_kw < cap.cap_kw]):
+        text += f" A lower cap still holds: {caps_in_words(lower)}."
+    firm_kw = {each.branch_id: feeder.on_branch(each).lowest_cap_kw for each in feeder.branches}
+    firm_kw[""] = feeder.lowest_cap_kw
+    if deep := [each for each in new if each.is_checked_by_rounds and each.cap_kw < firm_kw[each.branch_id]]:
+        text += (
+            f" Warning: a cut below the firm cap of {firm_kw[deep[0].branch_id]:g} kW holds only once farms "
             "have heard of it."
         )
-    what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, _target(feeder_id, cap), cap.cap_kw)
-    await call.commit(what._replace(cap_ids=(cap_id(cap),)), *writes)
-    return Done(message)
+    if not all(each.is_checked_by_rounds for each in new):
+        text += " A farm that is cut off now keeps to it once it is back."
+    return text
 
 
 @routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
@@ -128,28 +209,8 @@ def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
     return [_shown(cap) for cap in caps_in(items, now)]
 
 
-def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> TemporaryCap:
-    """A cap that is to start by now gets no start, since our clock may be ahead of the true time."""
-    start_s = new.start.timestamp() if new.start else now_s
-    end_s = new.end.timestamp() if new.end and new.end.year < LAST_YEAR else NO_END * INTERVAL_S
-    if new.start and new.start.year == LAST_YEAR:
-        raise UserError(f"`start` is {new.start}, but must be before the year {LAST_YEAR}")
-    if end_s <= max(start_s, now_s):
-        raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
-    if new.cap_kw >= nominal_kw:
-        whose, command = ("branch's", "set-branch") if new.branch_id else ("feeder's", "set-cap")
-        raise UserError(
-            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the {whose} {nominal_kw:g} kW; "
-            f"or use `lowmere feeders {command}`"
-        )
-    start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
-    announced = int(now) - 1  # An owner's clock may lag.
-    first = int(start) if start > now else AT_ONCE
-    return TemporaryCap(first, end, new.cap_kw or LEAST_CAP_KW, announced, branch_id=new.branch_id)
-
-
 def _target(feeder_id: str, cap: TemporaryCap) -> str:
-    return f"{feeder_id}/{cap.branch_id}" if cap.branch_id else feeder_id
+    return "/".join(filter(None, (feeder_id, cap.branch_id, cap.site_id)))
 
 
 async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: float) -> tuple[list[Put], str]:
@@ -173,9 +234,9 @@ async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: fl
 
 
 async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
-    """When the last of a feeder's temporary caps ends; 0 if it has none."""
+    """When the last of a feeder's temporary caps on summed import ends; 0 if it has none."""
     (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
-    return max((cap.end for cap in caps_in(stored, 0)), default=0) * INTERVAL_S
+    return max((cap.end for cap in caps_in(stored, 0) if cap.is_checked_by_rounds), default=0) * INTERVAL_S
 
 
 def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
@@ -190,9 +251,8 @@ def lately_ended(items: list[Item], now: int) -> list[TemporaryCap]:
 
 def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
-    return ListedCap(
-        cap_id(cap), cap.cap_kw, time_at(cap.as_of(NO_END).start), end, cap.event_id, cap.branch_id
-    )
+    start, target = time_at(cap.as_of(NO_END).start), (cap.branch_id, cap.site_id, cap.direction)
+    return ListedCap(cap_id(cap), cap.cap_kw, start, end, cap.event_id, *target, cap.schedule)
 
 
 def caps_in_words(caps: Sequence[TemporaryCap]) -> str:
@@ -205,5 +265,9 @@ def _in_words(cap: TemporaryCap) -> str:
     shown = _shown(cap)
     until = f"{shown.end:%Y-%m-%d %H:%M} UTC" if shown.end else "further notice"
     event = f" (event {cap.event_id})" if cap.event_id else ""
-    branch = f" on branch {cap.branch_id}" if cap.branch_id else ""
-    return f"{cap.cap_kw:g} kW{branch} from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"
+    figure = f"{cap.cap_kw:g} kW" + " of export" * (cap.direction == "export")
+    if cap.branch_id or cap.site_id:
+        figure += f" on branch {cap.branch_id}" if cap.branch_id else f" on site {cap.site_id}"
+    if cap.schedule:
+        figure += f" or more, by a schedule in {cap.schedule.timezone} time,"
+    return f"{figure} from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"

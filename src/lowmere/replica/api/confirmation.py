@@ -17,10 +17,11 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import PRICE_HISTORY
 from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.price_book import TariffTerms
 from lowmere.core.protocol.records import Head
-from lowmere.core.protocol.settings import Prices, Settings, TemporaryCap
+from lowmere.core.protocol.settings import Prices, Settings
 from lowmere.replica.api.caps import ListedCap, shown_caps
 from lowmere.replica.api.feeders import read_settings, read_sizes, register_of
 from lowmere.replica.api.login import shown_digest

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.live.record import DrawRecord
+from lowmere.core.protocol.caps import cap_in_force_kw
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.settings import Settings, cap_in_force_kw
+from lowmere.core.protocol.settings import Settings
 from lowmere.replica.monitoring.diagnosis import (
     clock_problem,
     excuse_those_without_farms,

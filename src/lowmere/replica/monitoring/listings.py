@@ -4,8 +4,8 @@ from collections import Counter
 from typing import NamedTuple
 
 from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode
-from lowmere.core.protocol.settings import TemporaryCap
 from lowmere.replica.monitoring.each_feeder import by_feeder, for_each
 from lowmere.replica.monitoring.price_coverage import read_coverage
 from lowmere.replica.monitoring.room import UnseenRoom

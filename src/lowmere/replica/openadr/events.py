@@ -8,8 +8,8 @@ import msgspec
 
 from lowmere.core.grid.plausibility import temporary_cap_doubts
 from lowmere.core.grid.site import MAX_AMOUNT
-from lowmere.core.protocol.settings import TemporaryCap
-from lowmere.replica.api.caps import LEAST_CAP_KW, NO_END
+from lowmere.core.protocol.caps import TemporaryCap
+from lowmere.replica.api.new_caps import LEAST_CAP_KW, NO_END
 from lowmere.replica.config import OpenAdrConfig
 from lowmere.runtime.clock import INTERVAL_S
 

@@ -18,8 +18,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.caps import TemporaryCap, cap_in_force_kw
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.settings import TemporaryCap, cap_in_force_kw
 from lowmere.errors import UserError
 from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked, lately_ended
 from lowmere.replica.api.clock import check_clock_against_rounds

@@ -142,7 +142,7 @@ class BatteryController:
     def export_share_kw(self) -> float | None:
         """What it may export with no lease; None with no export cap."""
         share = self._export_share()
-        return max(share) if share else None
+        return max(share.share_kw, share.needed_kw) if share else None
 
     @property
     def is_solar_asleep(self) -> bool:
@@ -151,15 +151,14 @@ class BatteryController:
         return is_limited and self.inverter.is_asleep and self.export_share_kw is not None
 
     def _export_share(self) -> ExportShare | None:
-        heard = filter(None, (self._limits.outlook, self._trust.saved.revised))
-        return export_share(self._trust, heard, self.can_curtail, self._interval)
+        return export_share(self._trust, self._limits.outlook, self.can_curtail, self._interval)
 
     def _with_export_share(self, inputs: StepInputs) -> StepInputs:
         if not (share := self._export_share()):
             return inputs
         bounds = inputs.bounds._replace(
             export_share_kw=share.share_kw,
-            export_kw=self.site.connection_kw[1],
+            export_kw=min(self.site.connection_kw[1], share.most_kw),
             needed_export_kw=share.needed_kw,
         )
         if -math.inf < bounds.award_kw < 0:  # Curtailment raises the draw, which must not use up the award.

@@ -1,14 +1,13 @@
 """A farm's part in an export cap between signals: what it may export, and whether its inverter obeys."""
 
 import math
-from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw
 from lowmere.core.control.tracking import ControlSample
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.export import needed_share_of, share_of
+from lowmere.core.limits.export import SHARED, needed_share_of, share_of
 from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
 
@@ -22,20 +21,34 @@ class ExportShare(NamedTuple):
 
     share_kw: float = 0.0  # its part of the export cap
     needed_kw: float = 0.0  # what an import cap needs of it at this time of day, which comes first
+    most_kw: float = math.inf  # under its site's own limit, which binds leases too
 
 
 def export_share(
-    trust: Trust, heard: Iterable[RoundInputs], can_curtail: bool, interval: int
+    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int
 ) -> ExportShare | None:
-    """By its last outcome, however old, and the caps that it has `heard` of. None with no export cap.
-
-    Its share is 0 under a cap that the outcome did not check. So it is if the share may have gone to others:
-    if it has just booted, since the disk may be old, or has been checked since an outcome that it missed.
-    """
-    outcome, site = trust.outcome, trust.site
+    """By its last outcome, however old, and the newest caps that it has `heard` of. None with no cap."""
+    site = trust.site
     if not (site.curtails and (can_curtail or site.export_kw)):
         return None
-    heard_kw = min((each.export_limit_kw for each in heard), default=math.inf)
+    share = _part_of_the_feeders(trust, heard, can_curtail, interval)
+    own_kw = heard.site_limit_kw(site.site_id, "export", interval, 1)[0] if heard else math.inf
+    if own_kw == math.inf:
+        return share
+    most_kw = SHARED * float(own_kw)
+    return ExportShare(*(min(kw, most_kw) for kw in share or (most_kw, 0.0, most_kw)))
+
+
+def _part_of_the_feeders(
+    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int
+) -> ExportShare | None:
+    """Its share is 0 under a cap that is lower than the outcome dealt out, as a temporary one is.
+
+    So it is if the share may have gone to others: if it has just booted, since the disk may be old, or has
+    been checked since an outcome that it missed.
+    """
+    outcome, site = trust.outcome, trust.site
+    heard_kw = heard.export_limit_at(interval) if heard else math.inf
     if not outcome or outcome.limit.export_share is None:
         may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
         return ExportShare() if may_be_capped else None

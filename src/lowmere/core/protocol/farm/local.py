@@ -27,6 +27,7 @@ from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.cap_schedule import lowest_kw
 from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
@@ -203,7 +204,9 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
         wanted_kw[0] = site.battery.kw
     if may_charge and tariff:
         envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
+        inputs = _plan_inputs(
+            farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
+        )
         situation = _situation(farm, now, week[:2], reading, active.outlook)
         plan = farm.model.plan(parameters, situation, inputs, DAY)
         power_kw = planned_power_kw(site, plan, stored_kwh)
@@ -257,14 +260,20 @@ def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
     return site.share_kw * round(float(scale[interval % DAY]), 7)  # It has been through 32 bits.
 
 
+def site_limit_kw(site: Site, outlook: RoundInputs | None, first: int, count: int) -> Floats:
+    """The site's own limit on import in each of `count` intervals from `first`; inf where it has none."""
+    return outlook.site_limit_kw(site.site_id, "import", first, count) if outlook else np.full(count, np.inf)
+
+
 def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
     """What the control step needs in an interval that has been observed.
 
     With a reading that can't be trusted the battery stays idle. With no prices it has bounds, and no targets.
     """
     site, battery = farm.site, BatteryParams.of(farm.site)
-    share_kw = binding_share_kw(site, interval, active)
-    bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
+    own_kw = float(site_limit_kw(site, active.outlook, interval, 1)[0])
+    share_kw, import_kw = min(binding_share_kw(site, interval, active), own_kw), min(site.import_kw, own_kw)
+    bounds = Bounds(-math.inf, -math.inf, share_kw, float(import_kw), float(site.backup_kwh))
     if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
         return StepInputs(Targets(), bounds, battery._replace(kw=0.0))
     envelope, targets = _envelope_in_force(farm, interval, active), Targets()
@@ -317,12 +326,13 @@ def _plan(
     """The plan from `interval`, with values for `steps` intervals. It counts on the awards to come."""
     limit, week, reading = active.current_limit, farm.history.week_before(interval), farm.history.at(interval)
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
-    inputs = _plan_inputs(active.outlook, tariff, envelope, limit, interval, sold)
+    inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
     situation = _situation(farm, interval, week[:2], reading, active.outlook)
     return farm.model.plan(unpack(active.policy.parameters), situation, inputs, steps)
 
 
 def _plan_inputs(
+    site: Site,
     outlook: RoundInputs | None,
     tariff: tuple[Floats, Floats],
     envelope: OperatingEnvelope,
@@ -336,12 +346,14 @@ def _plan_inputs(
     export_price = tariff[1]
     if limit and limit.export_room:
         # Export that may be curtailed is worth less, so the plan keeps room to store it.
-        kept = np.interp(unpack(limit.export_room)[slots_from(now)], SUNNY, (0, 1))
+        room = unpack(limit.export_room)[slots_from(now)]
+        if outlook and outlook.export_caps and limit.export_cap_kw:
+            room *= (lowest_kw(outlook.export_caps, now, DAY) / limit.export_cap_kw).clip(max=1)
+        kept = np.interp(room, SUNNY, (0, 1))
         kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
-    return PlanInputs(
-        tariff[0], export_price, envelope.planned_limit_kw, envelope.required_discharge, extra_price
-    )
+    limit_kw = np.minimum(envelope.planned_limit_kw, site_limit_kw(site, outlook, now, DAY))
+    return PlanInputs(tariff[0], export_price, limit_kw, envelope.required_discharge, extra_price)
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""Splitting a broadcast, so that each farm gets the prices of its own tariff and of no other."""
+"""Splitting a broadcast, so that each farm gets its own prices and limits, and no other farm's."""
 
 from collections.abc import Sequence
 
@@ -8,11 +8,15 @@ from lowmere.core.protocol.messages import NewRoundInputs, Open, ToFarm
 
 
 def by_tariff(site_ids: Sequence[str], message: ToFarm) -> list[tuple[Sequence[str], ToFarm]]:
-    """The farms of each tariff, with the one message that they all get."""
-    if not isinstance(message, Open | NewRoundInputs) or not message.outlook.other_tariffs:
+    """The farms of each tariff, with the one message that they all get. One with a limit gets its own."""
+    if not isinstance(message, Open | NewRoundInputs):
         return [(site_ids, message)]
-    everyone, outlook = frozenset(site_ids), message.outlook
-    groups = [everyone & members for members, _ in outlook.other_tariffs]
+    if not ((outlook := message.outlook).other_tariffs or outlook.site_limits):
+        return [(site_ids, message)]
+    everyone = frozenset(site_ids)
+    limited = everyone.intersection(each.site_id for each in outlook.site_limits or ())
+    groups = [everyone & members - limited for members, _ in outlook.other_tariffs]
+    groups += [frozenset([site_id]) for site_id in sorted(limited)]
     return [
         (farms, replace(message, outlook=outlook.for_farm(farms[0])))
         for group in (everyone.difference(*groups), *groups)

@@ -1,0 +1,122 @@
+"""`lowmere caps`: temporary caps on feeders, branches and sites."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from lowmere.cli.inputs import FeederId, Insist, Timezone, conclude
+from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.errors import UserError
+
+caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
+
+
+@caps.command("add")
+def add_cap(
+    api: ApiClient,
+    feeder: FeederId,
+    kw: Annotated[float, typer.Argument(help="The most that it may import, or with --export, export.")],
+    start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
+    end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
+    timezone: Timezone = None,
+    branch: Annotated[str, typer.Option(help="Cap only this branch of the feeder.")] = "",
+    site: Annotated[str, typer.Option(help="Cap only this site of the feeder.")] = "",
+    export: Annotated[bool, typer.Option("--export", help="Cap export, and not import.")] = False,
+    insist: Insist = False,
+) -> None:
+    """Lower the cap of a feeder, a branch or one site, now or later."""
+    cap = {"cap_kw": kw, "start": _time(start, "--start", timezone), "end": _time(end, "--end", timezone)}
+    # A replica of the last release refuses these two fields, so they go only if they are needed.
+    target = {"branch_id": branch} | ({"site_id": site} if site else {})
+    target |= {"direction": "export"} if export else {}
+    api.change("POST", f"{feeder_path(feeder)}/caps", cap | target, insist)
+
+
+@caps.command()
+def load(
+    api: ApiClient,
+    file: Annotated[
+        Path,
+        typer.Argument(
+            help="CSV: cap_kw, and feeder_id, branch_id, site_id, direction, start, end, days, months.",
+            exists=True,
+            dir_okay=False,
+        ),
+    ],
+    feeder: Annotated[str, typer.Option(help="The feeder, if the file doesn't say.")] = "",
+    timezone: Annotated[
+        str | None, typer.Option(help="The zone of times that have no offset. For times of day, the co-op's.")
+    ] = None,
+    insist: Insist = False,
+) -> None:
+    """Load caps that repeat by day and month, or that have dates. A schedule replaces its target's last."""
+    from lowmere.provision.caps_file import COLUMNS, KNOWN_COLUMNS, read_caps
+    from lowmere.provision.review import InputReview
+    from lowmere.runtime.tables.times import zone_named
+
+    by_feeder = read_caps(file, feeder, zone_named(timezone))
+    (review := InputReview()).columns(file, COLUMNS, KNOWN_COLUMNS)
+    conclude(review, insist)
+    for request in (each for own in by_feeder.values() for each in own if timezone and "schedule" in each):
+        request["schedule"]["timezone"] = timezone
+
+    def post(feeder_id: str, is_dry_run: bool) -> str:
+        query = f"insist={insist}&dry_run={is_dry_run}".lower()
+        try:
+            done = api.ask("POST", f"{feeder_path(feeder_id)}/caps/load?{query}", by_feeder[feeder_id])
+        except UserError as error:
+            error.args = (f"{file}, feeder {feeder_id}: {error}",)
+            raise
+        return str(done["message"])
+
+    for feeder_id in list(by_feeder)[1:]:  # so that a mistake for any feeder changes none
+        post(feeder_id, is_dry_run=True)
+    message = "\n".join(post(feeder_id, is_dry_run=False) for feeder_id in by_feeder)
+    api.show({"message": message}, message)
+
+
+@caps.command("list")
+def list_caps(api: ApiClient, feeder: FeederId) -> None:
+    """Show the temporary caps that are in force or to come."""
+    found = api.ask("GET", f"{feeder_path(feeder)}/caps")
+    api.show(found, "\n".join(map(_listed, found)) or "There are no temporary caps.")
+
+
+@caps.command()
+def cancel(
+    api: ApiClient, feeder: FeederId, id: Annotated[str, typer.Argument(help="The cap's id.")]
+) -> None:
+    """Cancel a temporary cap or a schedule, by the id that `list` shows."""
+    api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
+
+
+def _listed(cap: dict[str, Any]) -> str:
+    schedule = cap.get("schedule")
+    figure = f"a schedule in {schedule['timezone']}" if schedule else f"{cap['cap_kw']:g} kW"
+    figure += " of export" * (cap.get("direction") == "export")
+    lines = [
+        f"{cap['id']}  {figure} from {cap['start']} until {cap['end'] or 'further notice'}"
+        + (f"  OpenADR event {cap['event_id']}" if cap["event_id"] else "")
+        + (f"  on branch {cap['branch_id']}" if cap["branch_id"] else "")
+        + (f"  on site {cap['site_id']}" if cap.get("site_id") else "")
+    ]
+    for each in schedule["periods"] if schedule else ():
+        days, months = (" ".join(map(str, each.get(key) or ())) for key in ("days", "months"))
+        hours = f"{each.get('start', '00:00')} to {each.get('end', '24:00')}"
+        lines.append(f"        {each['cap_kw']:g} kW, {hours}, {days or 'every day'}")
+        lines[-1] += f", in months {months}" * bool(months)
+    return "\n".join(lines)
+
+
+def _time(text: str | None, option: str, timezone: str | None) -> datetime | None:
+    if text is None:
+        return None
+    from lowmere.runtime.tables.cells import unix_s
+    from lowmere.runtime.tables.times import zone_named
+
+    try:
+        return datetime.fromtimestamp(unix_s(text, zone=zone_named(timezone)), UTC)
+    except ValueError as error:
+        raise UserError(f"{option}: {error}") from None

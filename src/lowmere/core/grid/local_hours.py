@@ -1,0 +1,61 @@
+"""Hours that come back by the local clock and calendar, such as weekday evenings in winter."""
+
+from functools import lru_cache
+from typing import Annotated, Literal, get_args
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from lowmere.core.grid.arrays import Bools
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import local_time_at
+
+Weekday = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+WEEKDAYS: tuple[Weekday, ...] = get_args(Weekday)
+QUARTERS = tuple(f"{slot // 4:02}:{slot % 4 * 15:02}" for slot in range(DAY + 1))
+
+
+class LocalHours(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """From `start` until `end` by the local clock, on some days and in some months.
+
+    If `end` is before `start`, they run from `start` to midnight and from midnight to `end`. So `days` and
+    `months` are those of each moment, and not of the evening on which a night began.
+    """
+
+    start: str = "00:00"
+    end: str = "24:00"
+    days: Annotated[tuple[Weekday, ...], Meta(min_length=1, max_length=7)] | None = None
+    months: (
+        Annotated[tuple[Annotated[int, Meta(ge=1, le=12)], ...], Meta(min_length=1, max_length=12)] | None
+    ) = None
+
+    def __post_init__(self) -> None:
+        for key, found in ("start", self.start), ("end", self.end):
+            if found not in QUARTERS:
+                raise ValueError(
+                    f'`{key}`: found {found[:20]!r}; expected a quarter of an hour, such as "08:15"'
+                )
+        if self.start in (self.end, "24:00"):
+            raise ValueError(f"`start`: found {self.start}; expected a time before 24:00 that is not `end`")
+
+    def in_day(self, day: int, timezone: str) -> Bools:
+        """Which intervals of a UTC day are in these hours. Days count from the Unix epoch.
+
+        When the clocks go back, the repeated hour comes twice. When they go forward, it never comes.
+        """
+        slots, weekdays, months = _local_times(day, timezone)
+        has_started, has_not_ended = slots >= QUARTERS.index(self.start), slots < QUARTERS.index(self.end)
+        holds: Bools = has_started & has_not_ended if self.start < self.end else has_started | has_not_ended
+        if self.days:
+            holds &= np.array([each in self.days for each in WEEKDAYS])[weekdays]
+        if self.months:
+            holds &= np.array([each in self.months for each in range(13)])[months]
+        return holds
+
+
+@lru_cache(maxsize=64)
+def _local_times(day: int, timezone: str) -> NDArray[np.int64]:
+    """Each interval's local slot, weekday and month, in three rows. Monday is 0, and January is 1."""
+    times = (local_time_at(day * DAY + slot, timezone) for slot in range(DAY))
+    return np.array([(4 * each.hour + each.minute // 15, each.weekday(), each.month) for each in times]).T

@@ -1,0 +1,146 @@
+"""Temporary caps as the operator set them, and what a round makes of them.
+
+a cap on             is held by
+a feeder's import    the hourly check, farms' shares, and the live loop
+a branch's import    the same
+a feeder's export    the live loop. Farms have no export shares meanwhile, and export only by its leases
+a branch's export    its farms, each to a part of the cap in proportion to its export connection
+one site             that farm, at each sample
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import ClassVar
+
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
+
+from lowmere.core.grid.cap_schedule import CapSchedule, CapSpan, Direction, Target
+from lowmere.core.grid.plausibility import Doubt
+from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit
+from lowmere.core.limits.export import uncurtailed_kw
+
+AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
+
+
+class TemporaryCap(Struct, frozen=True, omit_defaults=True):
+    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+
+    FORMAT: ClassVar[int] = 3
+
+    start: int
+    end: int
+    cap_kw: float  # with a schedule, the lowest in that
+    announced: int
+    event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
+    branch_id: str = ""  # of the branch that it caps; empty for the whole feeder, or for one site
+    widened_s: float = 0.0  # by which `end` is later than the event's own
+    site_id: str = ""  # of the one site that it caps
+    direction: Direction = "import"
+    schedule: CapSchedule | None = None
+
+    @property
+    def target(self) -> Target:
+        """What it caps: the direction, the branch and the site."""
+        return self.direction, self.branch_id, self.site_id
+
+    @property
+    def is_checked_by_rounds(self) -> bool:
+        """Whether it caps a feeder's or a branch's import."""
+        return self.direction == "import" and not self.site_id
+
+    def as_of(self, now: int) -> "TemporaryCap":
+        """The cap with its start, as seen in interval `now`. The clock that stored it may have been fast."""
+        if self.start != AT_ONCE:
+            return self
+        return replace(self, start=min(self.announced + 1, now), announced=min(self.announced, now))
+
+    def spans(self, first: int, end: int) -> list[CapSpan]:
+        """Those of its spans that overlap the intervals from `first` to `end`.
+
+        After that a schedule counts at its lowest, so a farm that hears no more of it still keeps it.
+        """
+        if self.end <= first or end <= self.start:
+            return []
+        if not self.schedule:
+            return [(self.start, self.end, float(self.cap_kw))]
+        known = self.schedule.spans(max(first, self.start), min(end, self.end))
+        return known + [(end, self.end, float(self.cap_kw))] * (end < self.end)
+
+
+FEEDERS_IMPORT: Target = "import", "", ""
+
+
+def target_problem(feeder: Feeder, direction: Direction, branch_id: str, site_id: str) -> Doubt | None:
+    """Why a cap on this target can't be held at all."""
+    if branch_id and site_id:
+        return Doubt("site_id", "a cap is on a branch or on a site; give only one of them")
+    if branch_id and all(branch.branch_id != branch_id for branch in feeder.branches):
+        return Doubt("branch_id", f"feeder {feeder.feeder_id} has no branch {branch_id[:80]}")
+    if site_id and all(site.site_id != site_id for site in feeder.sites):
+        return Doubt("site_id", f"feeder {feeder.feeder_id} has no site {site_id[:80]}")
+    if direction == "export" and not (branch_id or site_id) and feeder.export_cap_kw is None:
+        how = "`lowmere feeders set-export-cap`, or `export_cap_kw` in feeders.csv"
+        return Doubt("direction", f"feeder {feeder.feeder_id} has no export cap to lower; set one with {how}")
+    return None
+
+
+def usual_cap_kw(feeder: Feeder, direction: Direction, branch_id: str, site_id: str) -> float:
+    """A target's cap while it has no temporary one. With none of its own, that is its connections."""
+    if site_id or (branch_id and direction == "export"):
+        sites = (s for s in feeder.sites if (s.site_id == site_id if site_id else s.branch_id == branch_id))
+        return sum(site.connection_kw[direction == "export"] for site in sites)
+    if direction == "export":
+        return feeder.export_cap_kw or 0.0
+    return next((each.cap_kw for each in feeder.branches if each.branch_id == branch_id), feeder.cap_kw)
+
+
+def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
+    """The lowest of a feeder's own cap on import and the temporary ones that hold in interval `now`."""
+    own = (cap for cap in _known(caps, now) if cap.target == FEEDERS_IMPORT)
+    return min([cap_kw, *(kw for cap in own for start, _, kw in cap.spans(now, now + 1) if start <= now)])
+
+
+def with_import_caps(outlook: RoundInputs, caps: Iterable[TemporaryCap], known_at: int) -> RoundInputs:
+    """The outlook under the feeder's and its branches' caps on import, as known in interval `known_at`."""
+    end = outlook.now + LATER_HORIZON
+    spans = [
+        (cap.branch_id, span)
+        for cap in _known(caps, known_at)
+        if cap.is_checked_by_rounds
+        for span in cap.as_of(known_at).spans(outlook.now, end)
+        if span[0] < end
+    ]
+    outlook = replace(outlook, branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id))
+    return outlook.under(span for branch_id, span in spans if not branch_id)
+
+
+def with_other_caps(
+    outlook: RoundInputs, feeder: Feeder, caps: Iterable[TemporaryCap], known_at: int
+) -> RoundInputs:
+    """The outlook with the caps on export and on single sites, as known in interval `known_at`."""
+    export_caps, site_limits = list[CapSpan](), list[SiteLimit]()
+    for cap in (each for each in _known(caps, known_at) if not each.is_checked_by_rounds):
+        spans = cap.spans(outlook.now, outlook.now + LATER_HORIZON)
+        if cap.site_id:
+            site_limits += [SiteLimit(cap.site_id, cap.direction, tuple(spans))] * bool(spans)
+        elif cap.branch_id:
+            site_limits += _among_sites(feeder, cap.branch_id, spans)
+        elif feeder.export_cap_kw is not None:
+            export_caps += spans
+    return replace(outlook, export_caps=tuple(export_caps) or UNSET, site_limits=tuple(site_limits) or UNSET)
+
+
+def _known(caps: Iterable[TemporaryCap], now: int) -> Iterator[TemporaryCap]:
+    return (cap for cap in caps if cap.as_of(now).announced <= now)
+
+
+def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> Iterator[SiteLimit]:
+    """A branch's cap on export, less what nothing can limit, as a limit for each farm that curtails."""
+    branch = replace(feeder, sites=tuple(site for site in feeder.sites if site.branch_id == branch_id))
+    sites = [site for site in branch.installed_sites if site.curtails and site.connection_kw[1] and spans]
+    whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), uncurtailed_kw(branch)
+    for site in sites:
+        part = site.connection_kw[1] / whole_kw
+        own = ((start, end, part * max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)
+        yield SiteLimit(site.site_id, "export", tuple(own))

@@ -1,0 +1,128 @@
+"""Setting caps on export, on single sites and by a schedule, and what each farm is then told."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.cap_schedule import CapSchedule, Period
+from lowmere.core.grid.site import Branch
+from lowmere.core.grid.tariff import caps_kw
+from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import NewRoundInputs
+from lowmere.core.protocol.owner.by_tariff import by_tariff
+from lowmere.core.protocol.price_book import PriceBook
+from lowmere.core.protocol.summing import outlook_digest
+from lowmere.errors import UserError
+from lowmere.replica.api.caps import add_cap, cancel_cap, list_caps, load_caps
+from lowmere.replica.api.new_caps import NewTemporaryCap
+from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
+from lowmere.store import layout
+from lowmere.store.client import Delete
+from tests.deployment.coop import FEEDER
+from tests.deployment.test_sudden_caps import KEYS, NOW_S, caps_of, founded, orders_of
+
+NOW = int(NOW_S // 900)
+SITES = tuple(
+    replace(site, import_kw=100.0, export_kw=20.0 * (n + 1), branch_id="mill" * (n < 3), curtails=n != 0)
+    for n, site in enumerate(FEEDER.sites)
+)
+ROSTER = replace(FEEDER, cap_kw=1000.0, sites=SITES, export_cap_kw=900.0, branches=(Branch("mill", 400.0),))
+IDS = [site.site_id for site in SITES]
+
+
+async def coop(roster=ROSTER):
+    (call := await founded()).client.put(KEYS.roster, encode(roster))
+    return call
+
+
+async def outlook_of(call):
+    return PriceBook().outlook(NOW, ROSTER, await caps_of(call))
+
+
+def evenings(cap_kw, **target):
+    return NewTemporaryCap(schedule=CapSchedule((Period("17:00", "19:00", cap_kw=cap_kw),)), **target)
+
+
+@pytest.mark.parametrize("direction", ["import", "export"])
+async def test_a_sites_limit_goes_only_to_that_farm_and_changes_nothing_for_the_others(direction):
+    before = await outlook_of(call := await coop())
+    await add_cap(
+        call, "feeder", NewTemporaryCap(0, end=time_at(NOW + 2), site_id=IDS[4], direction=direction)
+    )
+    outlook = await outlook_of(call)
+    told = {each: sent.outlook for ids, sent in by_tariff(IDS, NewRoundInputs(outlook)) for each in ids}
+    own = told.pop(IDS[4])
+    assert own.site_limit_kw(IDS[4], direction, NOW - 1, 4).tolist() == [0, 0, 0, math.inf]
+    assert set(told.values()) == {before} and len(told) == len(IDS) - 1
+    assert outlook_digest(own) == outlook_digest(before)
+    assert (await orders_of(call.client)).falls_back_through(0) is None
+
+
+async def test_a_cap_on_export_holds_for_its_time_and_leaves_import_alone():
+    before = await outlook_of(call := await coop())
+    await add_cap(call, "feeder", NewTemporaryCap(0, time_at(NOW + 1), time_at(NOW + 3), direction="export"))
+    outlook = await outlook_of(call)
+    assert [outlook.export_limit_at(NOW + n) for n in range(4)] == [900, 0, 0, 900]
+    assert (outlook.cap_kw, outlook_digest(outlook)) == (before.cap_kw, outlook_digest(before))
+
+
+async def test_a_branchs_export_is_shared_out_by_connection_after_what_nothing_can_limit():
+    await add_cap(call := await coop(), "feeder", NewTemporaryCap(70, branch_id="mill", direction="export"))
+    outlook = await outlook_of(call)
+    limits_kw = [outlook.site_limit_kw(each, "export", NOW, 1)[0] for each in IDS[:4]]
+    assert limits_kw == pytest.approx([math.inf, 20, 30, math.inf])
+
+
+async def test_a_schedule_replaces_only_its_own_targets_and_loading_it_again_changes_nothing():
+    call = await coop()
+    await load_caps(call, "feeder", [evenings(500), evenings(300, direction="export"), NewTemporaryCap(700)])
+    await load_caps(call, "feeder", [evenings(600)])
+    stored = await caps_of(call)
+    call.clock.set(NOW_S + 3600)
+    assert "already" in (await load_caps(call, "feeder", [evenings(600), NewTemporaryCap(700)])).message
+    assert await caps_of(call) == stored and sorted(cap.cap_kw for cap in stored) == [300, 600, 700]
+    assert caps_kw(await outlook_of(call))[[67, 68, 75, 76]].tolist() == [700, 600, 600, 700]
+    for cap in await list_caps(call, "feeder"):
+        await cancel_cap(call, "feeder", cap.id)
+    assert not await caps_of(call)
+
+
+@pytest.mark.parametrize(
+    ("cap", "words"),
+    [
+        (NewTemporaryCap(5, site_id="nobody"), "no site nobody"),
+        (NewTemporaryCap(5, site_id=IDS[1], branch_id="mill"), "only one of them"),
+        (NewTemporaryCap(900, direction="export"), "below the feeder's 900 kW.*set-export-cap"),
+        (NewTemporaryCap(5000, site_id=IDS[1]), "Is it in W"),
+        (NewTemporaryCap(5, site_id=IDS[0], direction="export"), "not curtailing"),
+        (NewTemporaryCap(5, site_id=IDS[2]), "runs Lowmere 0.6.0"),
+        (NewTemporaryCap(), "either"),
+    ],
+)
+async def test_one_cap_that_cannot_be_held_stores_none_of_a_load(cap, words):
+    call = await coop()
+    call.client.put(KEYS.reports, encode([ReportGroup(Report("0.6.0", ()), (IDS[2],))]))
+    with pytest.raises(UserError, match=words):
+        await load_caps(call, "feeder", [NewTemporaryCap(500), cap])
+    assert not await caps_of(call)
+
+
+async def test_a_feeder_with_no_export_cap_is_told_to_set_one_but_its_sites_need_none():
+    call = await coop(replace(ROSTER, export_cap_kw=None))
+    with pytest.raises(UserError, match="set-export-cap"):
+        await add_cap(call, "feeder", NewTemporaryCap(300, direction="export"))
+    await add_cap(call, "feeder", NewTemporaryCap(5, site_id=IDS[1], direction="export"))
+    assert len(await caps_of(call)) == 1
+
+
+@pytest.mark.parametrize(
+    "cap", [NewTemporaryCap(5, site_id=IDS[1]), NewTemporaryCap(300, direction="export"), evenings(500)]
+)
+async def test_no_cap_is_stored_that_a_replica_of_the_last_release_would_misread(cap):
+    await (call := await coop()).client.txn((), [Delete(layout.UPGRADED)])
+    with pytest.raises(UserError, match="upgraded"):
+        await add_cap(call, "feeder", cap, insist=True)
+    await add_cap(call, "feeder", NewTemporaryCap(500))
+    assert len(await caps_of(call)) == 1
