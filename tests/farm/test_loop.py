@@ -232,9 +232,11 @@ async def test_it_runs_on_without_its_logbook_and_catches_up_later(rig, fault, m
 async def test_a_message_that_left_meanwhile_is_listed_once(rig, fault, is_killed, monkeypatch):
     writer = BufferedWriter(rig.logbook, rig)
     await writer.note_sent("host:1", Ack(1, 1))
+    await writer.write()
     with fault(rig, monkeypatch):
         rig.time_s += 1
         await writer.note_sent("host:1", Ack(2, 2))
+        await writer.write()  # On a slow disk, a write would outlast the fault, and the kill too.
     writer = BufferedWriter(rig.logbook, rig) if is_killed else writer
     rig.time_s += 1
     await writer.note_sent("host:1", Ack(3, 3))
