@@ -81,10 +81,9 @@ def sample(kind: inspect.Type, field: str = "") -> object:
     """Each value follows from its field's name, so that two fields can't swap places unnoticed."""
     number = 10 + zlib.crc32(field.encode()) % 9973
     match kind:
-        case inspect.StructType() if kind.cls in FIXED:
-            return FIXED[kind.cls]
         case inspect.StructType():
-            return kind.cls(**{each.name: sample(each.type, each.name) for each in kind.fields})
+            fields = ((each.name, sample(each.type, each.name)) for each in kind.fields)
+            return FIXED.get(kind.cls) or kind.cls(**dict(fields))
         case inspect.NamedTupleType():
             return kind.cls(*(sample(each.type, each.name) for each in kind.fields))
         case inspect.UnionType():

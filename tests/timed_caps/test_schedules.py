@@ -79,8 +79,8 @@ WINTER_EVENINGS = Period("17:00", "24:00", WEEKDAYS[:5], (1, 2, 11, 12), cap_kw=
     [
         "months,days,start,end,cap_kw\nnov-feb,mon-fri,17:00,24:00,1500.5",
         'months,days,start,end,cap_kw\n"11, 12, 1, 2",weekdays,17:00:00,00:00:00,1500.5 kW',
-        "Winter limits\n\nMonths;Days;Start;End;Cap (kW)\n\nNovember to February;Mo Tu We Th Fr;5 PM;23:59;1500,5",
-        "\ufeffMONTHS\tDAYS\tSTART\tEND\tCAP_KW\tDirection\r\n11\u20132\tMonday - Friday\t17\t\t1500.5\tImport\r\n",
+        "Winter\n\nMonths;Days;Start;End;Cap (kW)\n\nNovember to Feb;Mo Tu We Th Fr;5 PM;23:59;1500,5",
+        "\ufeffMONTHS\tDAYS\tSTART\tEND\tCAP_KW\tDirection\r\n11\u20132\tMon - Fri\t17\t\t1500.5\tImport\r\n",
     ],
 )
 def test_a_schedule_reads_alike_however_it_is_typed(read, text):
