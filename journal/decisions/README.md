@@ -15,6 +15,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)
 - 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
+- 2027-01-10: [Timed caps on export and on single sites](timed-caps-in-both-directions.md)
 - 2027-01-10: [Demand that no reading shows is stated beside the sum](unmeasured-demand-beside-the-sum.md)
 - 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
 - 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)

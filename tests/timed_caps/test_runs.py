@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Branch
 from lowmere.lab.checker.breaches import judge_breaches
 from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.folder import HISTORY, CapChange, read_fleet, write_fleet
 from lowmere.lab.report.run import read_run
 from lowmere.lab.run.scenario import first_interval_of
-from tests.sim.test_constraints import ON_BRANCH, like_farms, study, sunny
+from tests.cluster.runs import simulate
+from tests.sim.test_constraints import EXPORT_KW, ON_BRANCH, like_farms, study, sunny
 
 DURING = slice(9, 13)  # of the run's intervals
 
@@ -56,6 +58,16 @@ def test_a_farm_keeps_to_its_own_export_limit_though_it_is_cut_off(tmp_path, has
     assert (export_kw[:, DURING] > 0.9 * cap_kw - 0.5).all() and (export_kw[:, DURING.stop + 1] > 20).all()
 
 
+@pytest.mark.parametrize("announced", [0, DURING.start])
+@pytest.mark.parametrize(("metered", "cap_kw", "least"), [(True, 350, 0.85), (False, 450, 0.4), (True, 0, 0)])
+def test_a_timed_cap_on_a_feeders_export_is_held_and_used(tmp_path, metered, cap_kw, least, announced):
+    run = study(capped(sunny(metered), (cap_kw, {"direction": "export"}), announced=announced), tmp_path)
+    export_kw = -draw_kw(run).sum(0)
+    assert run.manifest["summary"]["breaches"] == 0
+    assert export_kw[DURING][1:].mean() > least * cap_kw - 0.05 * EXPORT_KW * (not cap_kw)
+    assert export_kw[DURING.stop + 1] > 0.7 * EXPORT_KW
+
+
 def on_a_branch():
     fleet = sunny()
     sites = (
@@ -93,3 +105,14 @@ def test_verify_finds_the_breach_of_each_kind():
 def test_a_fleet_folder_keeps_each_kind(tmp_path):
     write_fleet(fleet := with_every_kind(), tmp_path)
     assert read_fleet(tmp_path).caps == fleet.caps
+
+
+@pytest.mark.cluster
+def test_a_simulation_holds_each_kind_while_its_owner_is_killed_and_is_verified(tmp_path):
+    faults = {"events": [{"round": 3, "do": "kill", "replica": "owner", "phase": "live", "at_s": 1800}]}
+    run = simulate(with_every_kind(), tmp_path, faults, rounds=4, farms_per_process=12)
+    assert run.manifest["summary"]["breaches"] == 0
+    assert 0.7 * 350 < -draw_kw(run)[:, DURING].sum(0).mean() <= 350
+    assert -draw_kw(run)[0, DURING].mean() <= 5 < -draw_kw(run)[0, DURING.stop + 1]
+    report = verify_run(run.path, run.fleet, 1)
+    assert (report.examples, +report.gaps) == ({}, {})
