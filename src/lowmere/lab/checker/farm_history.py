@@ -4,6 +4,7 @@ import hashlib
 from collections import deque
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
@@ -261,7 +262,9 @@ class FarmHistory:
     def _opened(self, opened: Open) -> None:
         fleet, outlook = self._data.fleet, opened.outlook
         is_mixed = len(fleet.tariff_ids) > 1 or outlook.reference_price
-        digest = hashlib.sha256(encode(outlook.without_prices() if is_mixed else outlook)).digest()
+        others = tuple(each for each in outlook.site_limits or () if each.site_id != self._site_id)
+        common = replace(outlook.without_prices() if is_mixed else outlook, site_limits=others)
+        digest = hashlib.sha256(encode(common)).digest()
         self._observed.rounds[opened.round].openings.add((opened.base_version, digest))
         is_own = has_own_prices(fleet, self._site_id, outlook)
         self._expect(Invariant.OWN_TARIFF, is_own, opened.round, "not its tariff {}", self._site.tariff_id)
