@@ -1,4 +1,4 @@
-"""The loop with two meters that only check the live sum, and that answer as their programs do."""
+"""The loop with meters that only check the live sum, and that answer as their programs do."""
 
 import numpy as np
 import pytest
@@ -21,9 +21,9 @@ def _as_on_a_feeder_with_branches(monkeypatch):
 class Checked(FeederModel):
     """Each meter answers by its readings of 10 s, times its gain."""
 
-    def __init__(self, load_kw=250.0, **options):
-        self.gains, self._answers = dict.fromkeys(BOTH, 1.0), {each: MeterAnswers() for each in BOTH}
-        super().__init__(load_kw, 0.0, 900.0, meters=(), enrolled=BOTH, **options)
+    def __init__(self, load_kw=250.0, meters=BOTH, **options):
+        self.gains, self._answers = dict.fromkeys(meters, 1.0), {each: MeterAnswers() for each in meters}
+        super().__init__(load_kw, 0.0, 900.0, meters=(), enrolled=meters, **options)
         self.sum_noise = 0.015
 
     def _poll(self, tick):
@@ -274,3 +274,60 @@ def test_a_floor_is_no_more_sure_in_the_running_mean_for_a_meter_having_read_ove
     assert under_load(feeder, 1020, 200)
     under_load(feeder, 950, 60)
     assert not under_load(feeder, 950, 640) and feeder.worst_mean < 0.98
+
+
+def with_one_meter(**options):
+    """Five farms have connections of 300 kW, which is the guard."""
+    feeder = Checked(meters=["main"], **options)
+    feeder.import_kw[:5] = 300.0
+    feeder.change_owner()
+    return feeder
+
+
+def guard_kw(feeder):
+    return feeder.status.reserves_kw["guard_kw"]
+
+
+def test_one_sound_meter_frees_most_of_the_guard():
+    feeder, unchecked = with_one_meter(), with_one_meter()
+    unchecked.gains = {}
+    assert feeder.run(900)[300:].mean() > unchecked.run(900)[300:].mean() + 0.15
+    assert guard_kw(feeder) < guard_kw(unchecked) / 3 and feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("delay_s", [1, 30])
+@pytest.mark.parametrize("from_s", [300, 800, 905])
+@pytest.mark.parametrize("hidden_kw", [50.0, 100.0, 285.0])
+def test_a_farm_that_hides_load_from_one_meter_causes_no_breach(hidden_kw, from_s, delay_s):
+    feeder = with_one_meter(delay_s=delay_s, response_s=delay_s + 4)
+    feeder.run(from_s)
+    feeder.want[0], feeder.load_kw[0], feeder.added_kw[0] = 0, feeder.load_kw[0] + hidden_kw, -hidden_kw
+    feeder.run(2700 - from_s)
+    assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("gain", [-1.0, 0.0, 0.67, 0.85, 1.3])
+def test_a_lone_meter_that_is_wrong_causes_no_breach(gain):
+    feeder = with_one_meter()
+    feeder.run(300)
+    feeder.gains["main"] = gain
+    feeder.run(1500)
+    assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize(
+    ("gains", "within_s"),
+    [({}, 41), ({"main": 1.3}, 11), ({"main": 0.0}, 11), ({"main": -1.0}, 11)],
+    ids=["silent", "objects", "zero", "reversed"],
+)
+def test_the_guard_returns_once_the_lone_meter_is_silent_or_in_doubt_and_the_operator_is_told(
+    gains, within_s
+):
+    feeder = with_one_meter()
+    feeder.run(300)
+    freed_kw, feeder.gains = guard_kw(feeder), gains
+    feeder.run(within_s + 10)
+    assert guard_kw(feeder) > 3 * freed_kw
+    feeder.run(120)
+    assert guard_kw(feeder) > 3 * freed_kw
+    assert "meter main" in feeder.alarm_text or gains == {"main": 1.3}

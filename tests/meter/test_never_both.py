@@ -115,9 +115,8 @@ def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum
     guarded_kw, asked = reserved_kw(), rig.told[-1]
     assert not rig.live_sum.wants_readings and (asked.branch_id, asked.cap_kw) == ("mill", 2000)
     assert {answer_to(asked, 11 * 150 + absent_kw) for absent_kw in (0, 100, 300)} == {Excess(0, True)}
-    assert rig.live_sum.read_excess(Excess(0, True), "a") and reserved_kw() == guarded_kw
-    assert rig.live_sum.read_excess(Excess(0, True), "b") and reserved_kw() < guarded_kw - 150
-    assert rig.live_sum.read_excess(Excess(0, False), "a") and reserved_kw() == guarded_kw
+    assert rig.live_sum.read_excess(Excess(0, True), "a") and reserved_kw() < guarded_kw - 150
+    assert rig.live_sum.read_excess(Excess(0, False), "b") and reserved_kw() == guarded_kw
     assert rig.told[-1].unguarded_kw is None, "more answers would trace the hidden load"
 
 

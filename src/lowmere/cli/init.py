@@ -134,7 +134,7 @@ def init(
     warnings += "".join(
         f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for "
         + (
-            f"its meter.\nWarning: {ONE_METER_NOTE}."
+            f"its meter.\nNote that {ONE_METER_NOTE}."
             if each.meters == 1
             else f"each of its {each.meters} meters."
         )

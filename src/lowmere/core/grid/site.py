@@ -22,7 +22,7 @@ MAX_METERS = 9
 MAX_BRANCHES = 16  # on one feeder: each adds 2 KB to every outcome
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
 MAIN_TARIFF = "main"  # the tariff_id of a site that names none
-ONE_METER_NOTE = "one meter alone can only lower the grants, so the feeder keeps the live sum's reserves"
+ONE_METER_NOTE = "one meter frees most of the guard, but the live sum steers and keeps its other reserves"
 
 # The operator's settings for a feeder's cap check: their ranges, and where it is not `Feeder`'s, the default.
 SAFETY_RANGE = 0.5, 3.0
@@ -114,7 +114,7 @@ class Branch(msgspec.Struct, frozen=True):
     branch_id: str
     cap_kw: float
     firm_cap_kw: Amount | None = None  # as a feeder's
-    # Two free most of its guard: journal/decisions/branch-meters.md has the gain. None by default, since they
+    # One frees most of its guard: journal/decisions/one-meter-vouches.md. None by default, since they
     # must be fitted. Adding or revoking one sets this.
     meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
 

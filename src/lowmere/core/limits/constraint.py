@@ -33,7 +33,7 @@ class Constraint(NamedTuple):
 def import_cap(feeder: Feeder, outlook: RoundInputs, meters: int) -> Constraint:
     """The cap on all the farms of a feeder, or of one branch, which has so many meters."""
     everyone = np.ones(len(feeder.installed_sites), bool)
-    return Constraint(everyone, caps_kw(outlook), feeder.lowest_cap_kw, meters < 2)
+    return Constraint(everyone, caps_kw(outlook), feeder.lowest_cap_kw, not meters)
 
 
 class ConstraintCheck:

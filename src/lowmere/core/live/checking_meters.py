@@ -5,8 +5,9 @@ only by how much it reads more than the sum with all its reserves. That excess i
 whether it reads over a cap, which a sum can miss while the load is in its reserves. If two keep saying so,
 part of the reserves counts as load for a while.
 
-Where there are two, each also says whether it vouches for the sum without the guard. While two do and none
-objects, no farm is hiding load, and most of the guard is freed. journal/decisions/branch-meters.md has the
+Each also says whether it vouches for the sum without the guard. While one does and none objects, most of the
+guard is freed: if that meter is sound no farm is hiding load, and if it is the one fault, the sum is true.
+One that reads less than the sum allows vouches for nothing. journal/decisions/one-meter-vouches.md has the
 trials.
 """
 
@@ -95,14 +96,17 @@ class CheckingMeters:
         """Note that the meters are asked something. Their silence shows nothing otherwise."""
         self._first_asked_s, self._asked_s = min(self._first_asked_s, now_s), now_s
 
-    def about_sum(self, now_s: float, asked: Question, seen: Measurement, meters: int) -> Question:
-        """A question about the caps, with what so many meters are asked about the sum of the last signal."""
+    def about_sum(self, now_s: float, asked: Question, seen: Measurement, least_kw: float) -> Question:
+        """A question about the caps, and about the last signal's sum, whose least is `least_kw`."""
         reserve_kw = sum(seen.reserves_kw.values()) - seen.reserves_kw.get("meter_excess_kw", 0.0)
-        counted_kw, unguarded_kw = float(seen.draw_kw + reserve_kw), None
-        if meters >= METERS_NEEDED and not self.is_doubted(now_s):
-            slack_kw = tolerated_kw(asked.caps_kw[0], seen.noise_kw)
-            unguarded_kw = float(counted_kw - seen.reserves_kw.get("guard_kw", 0.0) + slack_kw)
-        return asked._replace(allowed_kw=counted_kw + float(seen.freed_kw), unguarded_kw=unguarded_kw)
+        counted_kw = float(seen.draw_kw + reserve_kw)
+        slack_kw = tolerated_kw(asked.caps_kw[0], seen.noise_kw)
+        unguarded_kw = float(counted_kw - seen.reserves_kw.get("guard_kw", 0.0) + slack_kw)
+        return asked._replace(
+            allowed_kw=counted_kw + float(seen.freed_kw),
+            unguarded_kw=None if self.is_doubted(now_s) else unguarded_kw,
+            least_kw=float(least_kw - slack_kw * (asked.caps_kw[1] is None)),  # An export cap allows none.
+        )
 
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
@@ -132,7 +136,7 @@ class CheckingMeters:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
             elif last_s - first_s >= ALARM_AFTER_S:
                 is_export = any(kw for _, kw in self._shortfalls.get(meter_id, ()))
-                more, what = ("more export", "solar") if is_export else ("more", "load")
+                more, what = ("less import or more export", "solar") if is_export else ("more", "load")
                 text = f"meter {meter_id} reads {more} than the farms' sum and its reserves"
                 yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some {what} is not summed")
 
@@ -200,10 +204,10 @@ class CheckingMeters:
 
         What stays covers a lie within the tolerance, and a whole one until the meters and batteries answer.
         """
-        if len(self._answers) < 2 or self.is_doubted(now_s):
+        if not self._answers or self.is_doubted(now_s):
             return 0.0
         late_s = ANSWER_LIFE_S + TICK_S + response_s
-        is_vouched_for = sum(bool(each.vouches) for each in self._fresh(now_s)) >= 2
+        is_vouched_for = any(each.vouches and not each.under_sum_kw for each in self._fresh(now_s))
         return is_vouched_for * max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
 
     def _fresh(self, now_s: float) -> list[Answer]:

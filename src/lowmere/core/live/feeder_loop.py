@@ -297,11 +297,8 @@ class FeederLoop:
         for each in self._checked if reading is self.state.sums[""].reading else ():
             summed, sent = self.state.sums[each.branch_id], self._leases.sent.get(each.name)
             if summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
-                asked = summed.checking.about_sum(
-                    now_s, self._question(now_s, each), sent.seen, len(self._meters_of(each))
-                )
-                if asked.caps_kw[1] is not None:
-                    asked = asked._replace(least_kw=float(summed.flows[1].bounds_alone.least))
+                least_kw = summed.flows[1].bounds_alone.least
+                asked = summed.checking.about_sum(now_s, self._question(now_s, each), sent.seen, least_kw)
                 yield asked, summed.reading.total_kw
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:

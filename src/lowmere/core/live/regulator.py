@@ -46,7 +46,7 @@ class Measurement(NamedTuple):
     battery_kw: float  # of the farms that will be sent the signal
     unmeasured_kw_s: float = 0.0  # the most by which this interval's gaps in the readings have passed the cap
     reserves_kw: Mapping[str, float] = {}  # a sum's reserve for import, by name
-    freed_kw: float = 0.0  # of the guard, since meters vouched for the sum
+    freed_kw: float = 0.0  # of the guard, since a meter vouched for the sum
 
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:

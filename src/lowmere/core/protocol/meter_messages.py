@@ -82,7 +82,7 @@ class Compare(Message, frozen=True):
     unguarded_kw: float | None = None  # the most that it should read if no farm hides load
     branch_id: str = ""  # whose meters are asked; empty for those at the feeder's head
     caps_kw: tuple[float, float | None] | None = None  # in force now: on import, and any on export
-    least_kw: float | None = None  # that the draw can be by the sum; given only under an export cap
+    least_kw: float | None = None  # that the draw can be by the sum
 
     def __post_init__(self) -> None:
         if not math.isfinite(self.allowed_kw + self.cap_kw):

@@ -129,9 +129,8 @@ async def _add_to_branch(
         raise NotFound(f"feeder {feeder.feeder_id} has no branch {name[:80]}")
     what = AuditEvent(f"added meter {meter_id} to branch {name} of feeder {feeder.feeder_id}")
     await call.commit(what, meters.put({meter_id: added}), put_roster(_counting(feeder, enrolments)))
-    is_alone = len(usable_meters(enrolments, name)) < 2
     return MeterAdded(
-        secret, False, is_alone, f"Until two vouch for its sum, branch {name} keeps its guard." * is_alone
+        secret, False, False, f"Branch {name} keeps its guard until a meter vouches for its sum."
     )
 
 
@@ -213,9 +212,7 @@ def _unless_metered(feeder: Feeder, enrolments: Mapping[str, MeterEnrolment]) ->
     """What steers the feeder, in a sentence or two; nothing if two meters do."""
     usable = usable_meters(enrolments, "").values()
     if feeder.branches and not any(each.posts_to_api for each in usable):
-        return (
-            f"Feeder {feeder.feeder_id} has branches, so its live sum steers it. Two meters free its guard."
-        )
+        return f"Feeder {feeder.feeder_id} has branches, so its live sum steers it. A meter frees its guard."
     if feeder.metered and len(usable) >= 2:
         return ""
     if any(each.posts_to_api for each in usable):
@@ -224,7 +221,7 @@ def _unless_metered(feeder: Feeder, enrolments: Mapping[str, MeterEnrolment]) ->
             "no live sum runs while a meter posts to the API, since together they would show single farms. "
             "Have two meters, or revoke that one."
         )
-    return f"Until two meters steer feeder {feeder.feeder_id}, its farms' live sum does, with its reserves."
+    return f"Until two meters steer feeder {feeder.feeder_id}, its farms' live sum does. One frees its guard."
 
 
 async def meters_of(call: RequestContext, feeder_id: str) -> Meters:
