@@ -9,7 +9,7 @@ One update's way from a farm's meter to its battery, in the order in which to re
     sign, publish   core/protocol/owner/publisher.py -> replica/signer/signing.py -> store/votes.py
     verify, save    core/protocol/farm/trust.py -> farm/state_file.py
     live signal     core/live/decide.py -> replica/owner/signal_sender.py -> core/protocol/signal.py
-    command         core/protocol/farm/battery_controller.py -> core/control/step.py -> devices/batteries/
+    command         core/protocol/farm/battery_controller.py -> core/control/decide.py -> devices/batteries/
 
 Words that are used throughout. P1 to P8 are the promises in docs/promises.md.
 

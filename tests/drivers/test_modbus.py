@@ -14,6 +14,7 @@ from pymodbus.simulator import DataType, SimData, SimDevice
 from pytest import approx
 
 from lowmere.core.control.grant import LIFE_S
+from lowmere.core.grid.samples import Sample
 from lowmere.core.live.ledger import GRANT_LIFE_S
 from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, open_driver
 from lowmere.devices.batteries.modbus import PROFILES, Profile, read_profile
@@ -271,7 +272,7 @@ async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(
         async with opened(
             {"kind": "modbus", "profile": profile, "host": LOOPBACK, "port": device.port}
         ) as driver:
-            assert tuple(await driver.read()) == approx((9, solar_kw, 2, 80, ""))
+            assert Sample.of(await driver.read(), 0.0)[:5] == approx((9, solar_kw, 2, 80, ""))
             for _ in range(2):
                 await driver.set_reserve(40)
                 await driver.command(-4, 15)
@@ -291,7 +292,7 @@ async def test_an_sma_inverter_in_standby_reads_as_idle():
         async with opened(
             {"kind": "modbus", "profile": "sma-storage", "host": LOOPBACK, "port": device.port}
         ) as driver:
-            assert tuple(await driver.read()) == (9, 0, 0, 80, "")
+            assert Sample.of(await driver.read(), 0.0)[:5] == (9, 0, 0, 80, "")
 
 
 async def test_a_dongle_that_drops_the_first_request_of_each_connection_is_read(acme, tmp_path):

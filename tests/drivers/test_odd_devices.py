@@ -6,7 +6,6 @@ import math
 import pytest
 from pymodbus.constants import ExcCodes
 
-from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.devices.batteries import guard
 from lowmere.devices.batteries.home_assistant import _settable
 from lowmere.devices.home_assistant import Entity
@@ -28,7 +27,7 @@ async def test_a_sleeping_solar_inverter_keeps_no_call_waiting_and_is_limited_on
             await driver.read()
             with monkeypatch.context() as patch:
                 patch.setattr(guard, "PATIENCE_S", 1.9)  # less than one Modbus timeout
-                assert isinstance(await driver.read(), SampleWithoutSolar)
+                assert math.isnan((await driver.read()).solar_kw)
                 with pytest.raises(OSError, match=r"solar inverter .* does not answer"):
                     await driver.limit_solar(10, 10, 15)
             roof.silent = set()
@@ -43,7 +42,7 @@ async def test_a_silent_solar_inverter_beside_a_hybrid_is_not_taken_for_no_sun()
         async with opened(
             farm.driver_table | {"hybrid": {"charge_module": 3, "discharge_module": 4}}
         ) as driver:
-            assert isinstance(await driver.read(), SampleWithoutSolar)
+            assert math.isnan((await driver.read()).solar_kw)
 
 
 @pytest.mark.parametrize(("model", "state"), [(103, "St"), (113, "St"), (701, "InvSt")])

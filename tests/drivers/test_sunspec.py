@@ -6,7 +6,7 @@ import signal
 import pytest
 from pytest import approx
 
-from lowmere.core.grid.samples import SampleWithoutSolar
+from lowmere.core.grid.samples import Sample
 from lowmere.devices.modbus import ModbusClient
 from tests.devices.sunspec import BATTERY, METER, SOLAR, SunSpecFarm
 from tests.drivers.rig import charging_process, driver_for, opened, read_until, until
@@ -93,7 +93,7 @@ async def test_a_silent_meter_is_named_and_the_rest_is_still_read(farm):
 async def test_a_sleeping_solar_inverter_counts_as_no_sun(farm):
     farm.silent = {SOLAR}
     async with opened(farm.driver_table) as driver:
-        assert (await driver.read())[:4] == (20, 0, 0, 100)
+        assert Sample.of(await driver.read(), 0.0)[:4] == (20, 0, 0, 100)
 
 
 async def test_a_battery_that_falls_silent_refuses_commands_and_stops_by_itself(farm):
@@ -291,7 +291,7 @@ async def test_of_two_meters_in_one_chain_only_a_chosen_one_is_read(farm, keys, 
 async def test_sun_is_unknown_unless_the_table_says_that_there_is_none(farm, solar):
     table = {key: value for key, value in farm.driver_table.items() if key != "solar"}
     async with opened(table | solar) as driver:
-        assert isinstance(await driver.read(), SampleWithoutSolar) == (not solar)
+        assert math.isnan((await driver.read()).solar_kw) == (not solar)
 
 
 @pytest.mark.cluster

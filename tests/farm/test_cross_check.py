@@ -9,7 +9,7 @@ import pytest
 from pytest import approx
 
 from lowmere.core.control.battery_response import BatteryResponse
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from tests.farm.rig import CHEAP_FIRST, NOW, SITE, Rig
 from tests.farm.test_doubts import late
 from tests.live_loop.battery_plant import PhysicalRig
@@ -96,7 +96,7 @@ async def test_a_sound_farm_with_switching_loads_is_not_accused(tmp_path, delay_
         if draws.random() < 1 / 60:
             farm.extra_kw = draws.choice((0, 10, 25, 50))
         await farm.second()
-        assert not farm.program.loop._cross_check.fault
+        assert not farm.program.loop.battery.health.is_faulty
 
 
 async def test_a_late_battery_is_not_accused_of_what_it_was_told_as_its_meter_fell_silent(tmp_path):
@@ -169,7 +169,7 @@ async def test_a_battery_that_rests_on_its_own_reserve_is_filed_once_its_gauge_s
 def test_a_battery_that_sleeps_through_rare_pulses_is_not_accused():
     response = BatteryResponse(10)
     for now_s in range(0, 3600, 3):
-        response.sampled(now_s, DeviceSample(0.4 + now_s % 2 / 100, 0.0, 0.0, 100.0), SITE)
+        response.sampled(Sample(0.4 + now_s % 2 / 100, 0.0, 0.0, 100.0, "", now_s), SITE)
         response.commanded(now_s, -0.3 if now_s % 120 else -15.0, 15)
         assert not response.trouble
 

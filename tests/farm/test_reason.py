@@ -5,6 +5,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.decide import Limit
+from lowmere.core.control.health import Condition
 from lowmere.core.control.planner import Targets
 from lowmere.core.control.step import Bounds
 from lowmere.farm.page.sent import SENT_GROUPS
@@ -15,14 +17,14 @@ from tests.farm.rig import SITE
 
 @pytest.mark.parametrize(("load_kw", "setpoint_kw"), [(-60.0, 20.0), (10.0, 20.0), (10.0, 0.0)])
 def test_a_battery_that_leaves_its_plan_for_the_export_cap_says_so(load_kw, setpoint_kw):
-    limits = Targets(keep_kwh=0.0), Bounds(90.0, 90.0, export_share_kw=5.0), 90.0, math.inf
+    limits = Targets(keep_kwh=0.0), Bounds(90.0, 90.0, export_share_kw=5.0), None, math.inf
     now = Situation(SITE, *limits, load_kw, 100.0, setpoint_kw, False, "0.3 per kWh", False, False, True)
     assert reason(now).endswith("to keep the feeder's export under its cap.")
 
 
 def in_fallback(**changes) -> Situation:
     """It has a share of 55 kW, and would rather keep its charge."""
-    limits = Targets(keep_kwh=math.inf), Bounds(55.0, 55.0, share_kw=55.0), 55.0, 0.0
+    limits = Targets(keep_kwh=math.inf), Bounds(55.0, 55.0, share_kw=55.0), None, 0.0
     now = Situation(SITE, *limits, 3.0, 100.0, -3.0, False, "0.3 per kWh", False, False, False, 3.0, -3.0)
     return now._replace(**changes)
 
@@ -45,7 +47,7 @@ def test_a_discharge_is_put_down_to_the_share_only_if_the_load_is_over_it(change
 
 def test_a_farm_on_a_branch_does_not_blame_the_feeder_alone_for_a_small_grant():
     wish = {"targets": Targets(from_grid_kwh=200.0), "setpoint_kw": 9.0, "measured_kw": 9.0, "grant_kw": 9.0}
-    now = in_fallback(site=replace(SITE, branch_id="mill"), **wish)
+    now = in_fallback(site=replace(SITE, branch_id="mill"), bound=Limit.GRANT, **wish)
     assert "held back, as its branch (mill) or the feeder has no more room" in reason(now)
 
 
@@ -65,3 +67,9 @@ def test_the_sentence_never_disagrees_with_the_measured_power(setpoint_kw, measu
 
 def test_the_page_has_plain_words_for_every_kind_of_message():
     assert sorted(kind for group in SENT_GROUPS for kind in group.kinds) == sorted(MESSAGE_MEANINGS)
+
+
+@pytest.mark.parametrize(("setpoint_kw", "start"), [(-5.0, "Discharging to"), (0.0, "Idle: it is testing")])
+def test_a_battery_that_a_check_holds_back_names_that_check(setpoint_kw, start):
+    said = reason(in_fallback(bound=Condition.ON_TRIAL, setpoint_kw=setpoint_kw, measured_kw=setpoint_kw))
+    assert said.startswith(start) and said.endswith("it is testing whether its figures agree.")

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.control.step import IDLE, Bounds
-from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.protocol.farm.local import gaps
 from lowmere.core.protocol.messages import NewRoundInputs
@@ -43,7 +43,7 @@ async def test_a_silent_inverter_that_takes_no_limit_is_a_fault_only_if_the_farm
 
     rig = Rig(tmp_path)
     rig.can_curtail, rig.limit_solar, rig.load_kw = True, asleep, grid_kw
-    rig.spoil = lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
+    rig.spoil = lambda sample: sample._replace(solar_kw=math.nan, trouble="does not answer")
     await rig.boot()
     await rig.run(30)
     assert list(rig.program.loop.troubles) == parts and not rig.program.loop.battery.inverter.took_limit
@@ -58,7 +58,7 @@ async def at_night(folder, by_day, night_kw=20.0, export_share=0.5, shadow=False
     rig.publish(1)
     answer, rig.spoil = by_day, lambda sample: sample._replace(grid_kw=sample.grid_kw - 15, solar_kw=15.0)
     await rig.run(9 * bool(by_day))
-    answer, rig.spoil = refuse, lambda sample: SampleWithoutSolar(*sample._replace(trouble="does not answer"))
+    answer, rig.spoil = refuse, lambda sample: sample._replace(solar_kw=math.nan, trouble="does not answer")
     await rig.run(9, load_kw=night_kw)
     return rig.open(2).contribution
 

@@ -9,7 +9,6 @@ from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm
 from lowmere.core.control.tracking import Flows, IntervalMean
-from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import DAY, Battery
 from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.protocol.farm.local import check_vector, declared_peaks, gaps
@@ -96,7 +95,7 @@ def test_room_is_kept_for_a_battery_only_once_it_has_given_a_draw_in_shadow_mode
 def test_solar_that_never_answered_is_in_doubt_until_it_shows_sun(tmp_path, monkeypatch, is_silent, later_kw):
     class Silent(Installation):
         async def read(self):
-            return SampleWithoutSolar(*await super().read())
+            return (await super().read())._replace(solar_kw=math.nan)
 
     rig, installation = Rig(tmp_path), Silent() if is_silent else Installation()
     rig.path.write_text(f'{rig.path.read_text()}[driver]\nkind = "sunspec"')

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.health import Scale
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits import usable_sums
@@ -19,11 +20,11 @@ EXPORT_CAP_KW, DOUBTFUL = 500.0, range(16)
 
 
 def unstated(coop, row):
-    coop.farms[row].knows_solar = False
+    coop.farms[row].scale = Scale.DOUBTED
 
 
 def unproved(coop, row):
-    coop.farms[row].has_unproved_figure = True
+    coop.farms[row].scale = Scale.UNPROVED
 
 
 def in_shadow_mode(coop, row):
@@ -78,7 +79,7 @@ def test_under_an_export_cap_the_fallback_allowance_leaves_room_for_hidden_deman
 def test_an_unproved_farm_counts_at_its_connection_with_an_owner_of_either_release(is_upgraded, monkeypatch):
     def worst_day_kw(is_unproved):
         world = World(import_kw=200)
-        world.farms["farm-03"].battery.has_unproved_figure = is_unproved
+        world.farms["farm-03"].battery.scale = Scale.UNPROVED if is_unproved else Scale.PROVED
         return Terms.from_stored(world.play(1).verdict.idle_terms).summed_kw.mean()
 
     if not is_upgraded:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.cli.farm_text import _now
-from lowmere.core.control.cross_check import LONGEST_PAUSE_S
+from lowmere.core.control.health import LONGEST_PAUSE_S
 from lowmere.core.grid.site import MAX_RESPONSE_S, Feeder
 from lowmere.core.live.response_time import ResponseTimes
 from lowmere.core.protocol.messages import SiteConfig

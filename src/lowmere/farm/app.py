@@ -9,7 +9,10 @@ from pathlib import Path
 
 from lowmere.client.connection import dialler
 from lowmere.client.renewal import expiry_trouble, keep_renewed
+from lowmere.core.control.checks import Devices
+from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.control.dispatch import has_battery
+from lowmere.core.control.health import Scale
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, prices
@@ -21,7 +24,7 @@ from lowmere.devices.home_assistant import HomeAssistant
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S, ControlLoop
+from lowmere.farm.control_loop import SAMPLE_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
 from lowmere.farm.duplicate import DuplicateDetector
 from lowmere.farm.farmer_view import FarmerView, farmer_view
@@ -65,13 +68,11 @@ class FarmApp:
         backup = BackupGuard(driver, passed)
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
         is_undated = driver.has_undated_meter and not self._passed.is_for_stand_ins
-        findings = is_tried, self._passed.has_own_programme, is_undated
-        self.loop = ControlLoop(
-            self.round_client, driver, self._writer, clock, config.shadow, backup, *findings
-        )
-        self.loop.battery.knows_solar = self._states_solar = config.states_solar and driver.reads_solar
-        self.loop.battery.has_unproved_figure = bool(self._passed.untried_kw)  # until the logbook is read
+        devices = Devices(config.shadow, is_tried, self._passed.has_own_programme, is_undated)
+        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, backup, devices)
+        self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown
+        self._set_scale(is_proved=not self._passed.untried_kw)  # until the logbook is read
         self.page = config.page and FarmPage(config, config.page, clock, self.view)
         self._keep_full_until_s: float | None = None
         self._reading_switch = asyncio.Lock()  # Or an earlier read could end last.
@@ -153,9 +154,13 @@ class FarmApp:
             logbook = FarmDatabase(Path(self._config.data_dir))
             with contextlib.suppress(OSError):  # That is shown already.
                 self._untried = await asyncio.to_thread(self._passed.in_doubt, logbook)
-                unproved = await asyncio.to_thread(self._passed.unproved, logbook)
-                self.loop.battery.has_unproved_figure = bool(unproved)
-            self.loop.battery.knows_solar = self._states_solar and not self._untried
+                self._set_scale(is_proved=not await asyncio.to_thread(self._passed.unproved, logbook))
+
+    def _set_scale(self, is_proved: bool) -> None:
+        is_doubted = self._untried or not self._states_solar
+        self.loop.battery.scale = (
+            Scale.DOUBTED if is_doubted else Scale.PROVED if is_proved else Scale.UNPROVED
+        )
 
     async def _keep_judging_scales(self) -> None:
         while self._passed.untried_kw:
@@ -229,7 +234,7 @@ class FarmApp:
         if outlook and prices(outlook, self._interval(), 1):
             price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"
         grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw
-        limits = command.bounds, ceiling_kw, grant_kw
+        limits = command.bounds, command.decision.reason, grant_kw
         figures = load_kw, battery.stored_kwh, command.setpoint_kw
         is_refilling, is_shedding = (bool(battery.control_state[i]) for i in ("is_refilling", "is_shedding"))
         flags = is_refilling, not self.round_client.link.owner, is_shedding

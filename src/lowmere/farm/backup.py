@@ -9,8 +9,9 @@ See journal/decisions/a-backup-needs-a-readable-reserve.md.
 import logging
 import math
 
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import Site
-from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.devices.batteries import ReservingDriver
 from lowmere.farm.gauge import GAUGE_STEP, GaugeWatch
 from lowmere.farm.going_live import Pass
 
@@ -56,12 +57,12 @@ class BackupGuard:
             self.reserve_kwh = is_recent * min(self.reserve_kwh, site.backup_kwh)  # It may have been set.
             self._due_s = now_s + RETRY_S
 
-    def sampled(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def sampled(self, sample: Sample, site: Site) -> None:
         """Take a sample. Its `battery_kw` is NaN if that figure is at fault."""
-        self._gauge.sampled(now_s, sample, site)
+        self._gauge.sampled(sample.taken_s, sample, site)
         self.trouble = self._reserve_trouble(site) or self._gauge.trouble(site)
 
-    def cautious(self, sample: DeviceSample, site: Site) -> DeviceSample:
+    def cautious(self, sample: Sample, site: Site) -> Sample:
         """The sample, with the charge that the controller may steer by.
 
         A charge that may not be spent reads as just the backup, so it is not refilled at any price either.

@@ -5,8 +5,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import LEAST_KW
+from lowmere.core.control.checks import UNDATED_ANSWER_S
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, UNDATED_ANSWER_S, DeviceSample, Driver
+from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,

@@ -8,12 +8,11 @@ import math
 from collections.abc import Callable
 from statistics import median
 
+from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.control.step import METER_NOISE
-from lowmere.core.grid.samples import SampleWithoutSolar
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.commissioning_readings import IMPLAUSIBLE, Failed, Undecided
-from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.farm.gauge import GAUGE_STEP, drained_kwh
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -170,7 +169,9 @@ class Bench:
         while True:
             try:
                 sample = await self.driver.read()
-                self.is_solar_silent &= isinstance(sample, SampleWithoutSolar)
+                self.is_solar_silent &= math.isnan(sample.solar_kw)
+                if math.isnan(sample.solar_kw):  # Its inverter may be asleep.
+                    sample = sample._replace(solar_kw=0.0)
                 if not self.site.battery.kwh:
                     sample = sample._replace(battery_kw=0.0, stored_kwh=0.0)
                 if all(map(math.isfinite, sample[:4])):

@@ -4,12 +4,12 @@ import math
 from collections.abc import Callable
 from itertools import pairwise
 
+from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.grid.site import Site
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm.backup import covers_backup
 from lowmere.farm.commissioning_bench import FIRST_READING_S, METER_LAG_S, Bench
 from lowmere.farm.commissioning_readings import Failed, Undecided
-from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.farm.gauge import GAUGE_REPORT_S, GAUGE_STEP, drained_kwh
 
 Ask = Callable[[str], bool] | None  # puts a question to the installer, if there is one

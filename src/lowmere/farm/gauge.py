@@ -5,7 +5,7 @@ import math
 from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.control.meter_validator import LAG_S
 from lowmere.core.control.tracking import LONGEST_GAP_S
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 
 GAUGE_REPORT_S = 300.0  # the longest between a sound gauge's reports, while the battery runs
@@ -35,7 +35,7 @@ class GaugeWatch:
         self._least_kwh = 0.0  # its last figure above FAINT, and the energy since
         self._sampled_s = math.inf
 
-    def sampled(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def sampled(self, now_s: float, sample: Sample, site: Site) -> None:
         """Take a sample. One that lacks the charge or the battery's power is passed over."""
         if not math.isfinite(sample.stored_kwh + sample.battery_kw):
             return

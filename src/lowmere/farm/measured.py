@@ -12,7 +12,7 @@ import numpy as np
 
 from lowmere.core.control.tracking import Flows, IntervalMean
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import DAY
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S
 
@@ -58,7 +58,7 @@ class PartRecorder:
         self.sampled_s = 0.0  # for which the last sample stands
         self._measured = np.zeros(2)  # demand and solar, in kW times seconds
 
-    def part(self, now_s: float, means: IntervalMean, sample: DeviceSample) -> tuple[IntervalMean, Flows]:
+    def part(self, now_s: float, means: IntervalMean, sample: Sample) -> tuple[IntervalMean, Flows]:
         """The part so far and what is assumed on top of it, given the means that `sample` has just joined."""
         if means[:2] != self._last[:2]:
             self._start = self._last = IntervalMean(*means[:2])

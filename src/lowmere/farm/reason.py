@@ -3,12 +3,14 @@
 import math
 from typing import NamedTuple
 
+from lowmere.core.control.decide import Limit
+from lowmere.core.control.health import Condition
 from lowmere.core.control.planner import Targets
 from lowmere.core.control.step import Bounds
 from lowmere.core.grid.site import Site
 
 IDLE_KW = 0.5
-_NEAR = 0.02  # of the battery's kWh or kW: a level or a limit that is this near has been reached
+_NEAR = 0.02  # of the battery's kWh: a level that is this near has been reached
 _FOR_EXPORT = "to keep the feeder's export under its cap"
 _OVER_LIMIT = "the farm's mean draw is over the limit that now applies"
 _VERBS = {  # before the battery has followed its setpoint, and after
@@ -24,7 +26,7 @@ class Situation(NamedTuple):
     site: Site
     targets: Targets
     bounds: Bounds
-    limit_kw: float  # of the two import limits, the one in force
+    bound: Limit | Condition | None  # that its setpoint has reached
     grant_kw: float  # the most that it may charge; negative if it is asked to discharge
     load_kw: float
     stored_kwh: float
@@ -73,12 +75,14 @@ def reason(now: Situation) -> str:
     action = action_of(now.setpoint_kw)
     has_followed = now.measured_kw is None or action_of(now.measured_kw) == action
     verb = _VERBS[action][has_followed]
+    purpose, limit = _why_it_would_charge(now), _what_limits(now)
+    held = f" It is held back, as {limit}." if limit else ""
     if action == "discharge":
-        return f"{verb} {_why_discharging(now)}."
-    purpose, limit = _why_it_would_charge(now), _what_limits_charging(now)
+        return f"{verb} {_why_discharging(now)}.{held}"
     if action == "charge":
-        held = f" It is held back, as {limit}." if limit else ""
         return f"{verb} {purpose or 'to reach the level that it planned'}.{held}"
+    if isinstance(now.bound, Condition):
+        return f"{verb}: {limit}."
     if purpose and limit:
         return f"{verb}. It would charge {purpose}, but {limit}."
     return f"{verb}: {_why_idle(now)}."
@@ -117,20 +121,13 @@ def _why_it_would_charge(now: Situation) -> str:
     return _FOR_EXPORT if is_capped and now.setpoint_kw > IDLE_KW else ""
 
 
-def _what_limits_charging(now: Situation) -> str:
-    """Empty if nothing is seen to."""
-    if now.is_cut_off and now.setpoint_kw <= IDLE_KW:
+def _what_limits(now: Situation) -> str:
+    """Empty if nothing does."""
+    if isinstance(now.bound, Condition):
+        return now.bound.why
+    if now.is_cut_off and abs(now.setpoint_kw) <= IDLE_KW:
         return f"{now.why_cut_off}, which grants the room for that"
-    if now.limit_kw == -math.inf:
-        return "the co-op has not opened charging at this time"
-    draw_kw = now.load_kw + now.setpoint_kw + max(_NEAR * now.site.battery.kw, IDLE_KW)
-    if draw_kw >= now.bounds.import_kw:
-        return "the farm's connection can take no more"
-    if draw_kw >= min(now.limit_kw, now.bounds.share_kw):
-        return "the farm is drawing all that the co-op's limit allows"
-    if now.grant_kw < min(now.setpoint_kw + IDLE_KW, now.site.battery.kw):
-        return f"{now.network} has no more room for it for now"
-    return ""
+    return now.bound.value.format(network=now.network) if now.bound else ""
 
 
 def _why_idle(now: Situation) -> str:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.core.control.planner import Targets
 from lowmere.core.grid.arrays import unpack
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.tariff import RoundInputs, prices
 
 _TABLE = "CREATE TABLE IF NOT EXISTS guessed (interval INTEGER PRIMARY KEY, unbought_kwh, unsold_kwh, booked)"
@@ -36,7 +36,7 @@ class GuessedSaving(NamedTuple):
     booked: float = 0.0
     tariff_id: str | None = None  # that stated the price; None for a guess
 
-    def plus(self, sample: DeviceSample, seconds: float, targets: Targets) -> "GuessedSaving":
+    def plus(self, sample: Sample, seconds: float, targets: Targets) -> "GuessedSaving":
         """With a sample that stands for so long, at the prices in `targets`."""
         idle_kw, hours = sample.grid_kw - sample.battery_kw, seconds / 3600
         unbought_kwh = (max(idle_kw, 0.0) - max(sample.grid_kw, 0.0)) * hours

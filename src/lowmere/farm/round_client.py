@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from lowmere.client.connection import Connector, dialler
 from lowmere.client.session import Session
 from lowmere.core.control.tracking import interval_means
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
@@ -141,7 +141,7 @@ class RoundClient:
         self.machine.use_keys(identity)
         self.link.hang_up()
 
-    def turn(self, sample: DeviceSample) -> BatteryCommand:
+    def turn(self, sample: DeviceSample | Sample) -> BatteryCommand:
         """The battery controller's answer to a sample taken now."""
         if self._usual_boot.owners_boot_s is not None and not self.clock_is_wrong:  # It has been put right.
             self._usual_boot.note_owners(None)

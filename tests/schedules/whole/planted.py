@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lowmere.client.session import Session
+from lowmere.core.control import decide
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.limits import check, summed
@@ -16,7 +17,7 @@ from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.farm import active_limits
 from lowmere.core.protocol.farm.trust import Trust
-from lowmere.farm import control_loop, round_client
+from lowmere.farm import round_client
 from lowmere.farm.state_file import StateFile
 from lowmere.replica.api import caps
 from lowmere.replica.monitoring import draw_records
@@ -117,7 +118,7 @@ PLANTED = {
     "a_dead_computers_command_outlasts_its_signal": Bug(
         "farms_are_cut_off_and_then_die_one_by_one",
         "ALLOWANCE",
-        (control_loop, "_hold_s", lambda *_: control_loop.COMMAND_TIMEOUT_S),
+        (decide, "whole_hold_s", lambda *_: decide.COMMAND_TIMEOUT_S),
     ),
     "an_owner_that_no_farm_can_reach_keeps_its_feeder": Bug(
         "no_farm_or_relay_can_reach_the_owner",

@@ -1,12 +1,13 @@
 """How a battery answers its setpoints: after what delay, and whether at all. Pure: times and kW go in."""
 
 import math
-from collections import deque
 
 import numpy as np
 
-from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW, PLAIN_MOVE
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.control.commands import Command, CommandHistory
+from lowmere.core.control.health import Condition, Finding, least_step_kw
+from lowmere.core.control.meter_validator import LAG_S
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
 DELAYS_S = range(RESPONSE_STEP_S, int(MAX_RESPONSE_S) + 1, RESPONSE_STEP_S)
@@ -39,7 +40,7 @@ class _Stall:
         self._asked_for_s = 0.0
         self._gauge_kwh, self._unmoved_kwh = math.nan, 0.0  # its figure, and the energy asked for under it
 
-    def note(self, now_s: float, elapsed_s: float, told_kw: float, sample: DeviceSample, site: Site) -> None:
+    def note(self, now_s: float, elapsed_s: float, told_kw: float, sample: Sample, site: Site) -> None:
         """Take a sample, and the least that it was told this way in the `elapsed_s` since the last."""
         is_idle = abs(sample.battery_kw) <= IDLE * site.battery.kw
         is_at_end = (_is_full if self.verb == "charge" else _is_empty)(sample, site)
@@ -82,13 +83,12 @@ class BatteryResponse:
         self.measured_s = measured_s  # the response time, once a move has shown it
         self._was_asked = False  # to make a move that should show
         self._errors_kw = np.zeros(len(DELAYS_S))
-        self._setpoints: deque[tuple[float, float]] = deque()  # from when, and kW; the last is a lapse
+        self.commands = CommandHistory()
         self._last: tuple[float, float] | None = None  # the last sample's time and kW
         self._astray: tuple[float, float] | None = None  # when it was last seen to come nearer, and its kW
         self._figures_kw = math.nan, math.nan  # the meter's and the battery's, in the last sample
         self._unshown_s = [0.0, 0.0]  # of discharge and of charging, asked for since they last changed
         self._withheld_kw = 0.0  # from the next command
-        self._command_ends_s = -math.inf
         self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
         self._stalls = _Stall("charge"), _Stall("discharge")
         self.trouble = ""  # how it ignores its setpoints, if it does
@@ -103,61 +103,48 @@ class BatteryResponse:
         """The response time to allow for: the longest, until one has been measured."""
         return self.measured_s or MAX_RESPONSE_S
 
-    @property
-    def awaits_meter(self) -> bool:
-        """Whether a trickle of charging must wait for the meter's figure to change."""
-        return self._charged_s >= TRICKLE_S
-
-    @property
-    def is_stalled(self) -> bool:
-        """Whether it has left its discharge unanswered, or its figure is stuck at 0."""
-        return self._last is not None and self._stalls[1].is_found(self._last[0])
-
     def may_hide_power(self, now_s: float, site: Site) -> bool:
         """Whether it may be running as it was lately told to, behind a figure that is stuck at 0."""
         since_s = now_s - self.assumed_s - LAG_S
-        least_kw, most_kw = self._range_kw(since_s, now_s)
+        least_kw, most_kw = self.commands.wanted_range_kw(since_s, now_s)
         return any(
             kw > LEAST_KW and stall.may_hide_power(since_s, site)
             for stall, kw in zip(self._stalls, (most_kw, -least_kw), strict=True)
         )
 
-    def allowed_kw(self, wanted_kw: float, site: Site) -> float:
-        """The next setpoint: `wanted_kw`, or less if no figure shows the battery running that way."""
+    def findings(self, wanted_kw: float, site: Site) -> list[Finding]:
+        """Why it may not be given all of `wanted_kw`, if no figure shows it running that way."""
+        self._withheld_kw = 0.0
         if self._is_unseen(is_charging=wanted_kw > 0):
             self._withheld_kw = wanted_kw
-            return 0.0
-        if self.is_stalled and wanted_kw < -_plain_kw(site):
-            self._withheld_kw = wanted_kw + _plain_kw(site)
-            return -_plain_kw(site)  # Discharge that no figure shows would be filed as a lower demand.
-        is_trickle = 0 < wanted_kw <= max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)
-        self._withheld_kw = 0.0
-        return 0.0 if is_trickle and self.awaits_meter else wanted_kw
+            return [Finding(Condition.CHARGE_UNSEEN if wanted_kw > 0 else Condition.DISCHARGE_UNSEEN)]
+        if wanted_kw < -_plain_kw(site) and self._last and self._stalls[1].is_found(self._last[0]):
+            self._withheld_kw = wanted_kw + _plain_kw(site)  # Discharge that no figure shows hides demand.
+            return [Finding(Condition.STALLED, discharge_kw=_plain_kw(site))]
+        if self._charged_s >= TRICKLE_S and wanted_kw <= least_step_kw(site.battery.kw):
+            return [Finding(Condition.AWAITS_METER)]
+        return []
 
     def _is_unseen(self, *, is_charging: bool) -> bool:
         return self._unshown_s[is_charging] >= self.assumed_s + LAG_S
 
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
-        """The driver has taken a command. The battery is still judged by what was withheld from it."""
-        self._command_ends_s = now_s + hold_s
-        setpoints, setpoint_kw, self._withheld_kw = self._setpoints, setpoint_kw + self._withheld_kw, 0.0
-        if setpoints and setpoints[-1][0] > now_s:
-            setpoints.pop()
-        setpoints += (now_s, setpoint_kw), (now_s + hold_s, 0.0)
-        while setpoints[1][0] < now_s - 2 * MAX_RESPONSE_S:
-            setpoints.popleft()
+        """Note a command. One that failed has no `hold_s`. The battery is judged by what was withheld too."""
+        self.commands.add(Command(now_s, setpoint_kw, now_s + hold_s, self._withheld_kw))
+        self._withheld_kw = 0.0
 
-    def sampled(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def sampled(self, sample: Sample, site: Site) -> None:
         """Take a sample whose battery figures are known."""
-        if self._last is None:  # An earlier process may have left it running.
-            self._setpoints.appendleft((-math.inf, sample.battery_kw))
+        now_s = sample.taken_s
+        if self._last is None:
+            self.commands.inherited_kw = sample.battery_kw
         elif abs(sample.battery_kw - self._last[1]) > (
             move_kw := max(LEAST_MOVE * site.battery.kw, LEAST_KW)
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
         self._time_still_figures(now_s, sample, site)
         if self._last:
-            least_kw, most_kw = self._range_kw(self._last[0], now_s)
+            least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s)
             for stall, told_kw in zip(self._stalls, (least_kw, -most_kw), strict=True):
                 stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
         self._last = now_s, sample.battery_kw
@@ -169,18 +156,18 @@ class BatteryResponse:
                     f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0, or in a wrong unit"
                 )
 
-    def _time_still_figures(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def _time_still_figures(self, now_s: float, sample: Sample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
             return
         was_kw, self._figures_kw = self._figures_kw, (sample.grid_kw, sample.battery_kw)
         if sample.grid_kw != was_kw[0]:
             self._charged_s = 0.0
-        elif self._last and self._range_kw(self._last[0], now_s)[1] > 0:
+        elif self._last and self.commands.wanted_range_kw(self._last[0], now_s)[1] > 0:
             self._charged_s += self._commanded_s(now_s)
         if not self._last or self._figures_kw != was_kw:
             self._unshown_s = [0.0, 0.0]
             return
-        least_kw, most_kw = self._range_kw(self._last[0], now_s)
+        least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s)
         unshown_kw = min(sample.battery_kw, 0.0) - least_kw, most_kw - max(sample.battery_kw, 0.0)
         for way, kw in enumerate(unshown_kw):
             if kw > _tolerance_kw(site):
@@ -188,7 +175,7 @@ class BatteryResponse:
 
     def _commanded_s(self, now_s: float) -> float:
         """For how much of the time since the last sample a command was in force."""
-        return max(min(now_s, self._command_ends_s) - self._last[0], 0.0) if self._last else 0.0
+        return max(min(now_s, self.commands.last_taken.ends_s) - self._last[0], 0.0) if self._last else 0.0
 
     def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
         errors_kw = np.array(
@@ -206,23 +193,13 @@ class BatteryResponse:
 
     def _error_kw(self, delay_s: float, now_s: float, battery_kw: float) -> float:
         """How far a sample is from what a delay of up to RESPONSE_STEP_S under `delay_s` would give."""
-        least_kw, most_kw = self._range_kw(now_s - delay_s, now_s - delay_s + RESPONSE_STEP_S)
+        least_kw, most_kw = self.commands.wanted_range_kw(now_s - delay_s, now_s - delay_s + RESPONSE_STEP_S)
         return max(least_kw - battery_kw, battery_kw - most_kw, 0.0)
 
-    def _range_kw(self, start_s: float, end_s: float) -> tuple[float, float]:
-        """The lowest and highest setpoint in force from `start_s` until just before `end_s`."""
-        in_force = []
-        for since_s, kw in reversed(self._setpoints):
-            if since_s < end_s:
-                in_force.append(kw)
-            if since_s <= start_s:
-                break
-        return min(in_force, default=0.0), max(in_force, default=0.0)
-
-    def _judge(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+    def _judge(self, now_s: float, sample: Sample, site: Site) -> None:
         """It ignores its setpoints if none of the last minute explains its power, and it comes no nearer."""
         battery_kw, tolerance_kw = sample.battery_kw, _tolerance_kw(site)
-        least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
+        least_kw, most_kw = self.commands.wanted_range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
         is_full = _is_full(sample, site)
         is_empty = _is_empty(sample, site) and not self._is_unseen(is_charging=False)
         self._was_asked |= (most_kw > tolerance_kw and not is_full) or (
@@ -246,11 +223,11 @@ class BatteryResponse:
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
 
 
-def _is_full(sample: DeviceSample, site: Site) -> bool:
+def _is_full(sample: Sample, site: Site) -> bool:
     return sample.stored_kwh > (1 - NEAR_AN_END) * site.battery.kwh
 
 
-def _is_empty(sample: DeviceSample, site: Site) -> bool:
+def _is_empty(sample: Sample, site: Site) -> bool:
     return sample.stored_kwh < site.backup_kwh + NEAR_AN_END * site.battery.kwh
 
 

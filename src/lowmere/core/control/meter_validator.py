@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numba
 
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import MOST_CONNECTIONS, Site
 
 LAG_S = 15.0  # by which the meter's figure and the battery's may be out of step
@@ -77,7 +77,7 @@ def _stillness(state, uptime_s, grid_kw, battery_kw, ratings):  # type: ignore[n
     return SOUND, max(1 - FIRST_EASING * 3 ** (min(still_s - STILL_S, LAG_S) / EASING_TRIPLES_S), 0.0)
 
 
-def explain(verdict: int, sample: DeviceSample, site: Site) -> str:
+def explain(verdict: int, sample: Sample, site: Site) -> str:
     """The farmer's sentence for a verdict other than SOUND."""
     figure_kw = max(map(abs, sample[:3]))
     cause = sample.trouble or "is the solar missing from [driver], or a sign the wrong way round?"

@@ -1,7 +1,8 @@
 """The control step: one sample of a farm's meter goes in, and the battery's kW comes out.
 
-Every setpoint comes from `turn`: it validates a sample, and takes a `step` on it. A real farm calls it every
-3 s, and the simulators every 10 s. It does no I/O, and keeps what it remembers in a `STATE` record.
+`turn` validates a sample, and takes a `step` on it. `decide.py` can only make its result smaller.
+A real farm calls it every 3 s, and the simulators every 10 s. It does no I/O, and keeps what it remembers in
+a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
 `limit` the award while a fresh live signal releases it, and the fallback allowance otherwise:
@@ -179,16 +180,19 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     shown_load_kw = sample.demand_kw - sample.solar_kw
     # Until a figure has been seen to be late, a rise at the meter is load, as far as the connection goes.
     fuse_load_kw = load_kw if state.meter_sync_score < -LEAST_MOVE_KW else max(load_kw, shown_load_kw)
-    power_kw = min(
-        wanted_kw,
-        battery.kw,
+    connection_kw = min(
+        _connection_room_kw(state, fuse_load_kw, bounds.import_kw),
+        max(bounds.import_kw - shown_load_kw, sample.setpoint_kw, 0.0),
+    )
+    draw_kw = min(
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
         # Load that may be only a late figure's doing cuts nothing, but it allows no rise either.
-        max(min(limit_kw, bounds.share_kw, bounds.import_kw) - shown_load_kw, sample.setpoint_kw, 0.0),
-        _connection_room_kw(state, fuse_load_kw, bounds.import_kw),
+        max(min(limit_kw, bounds.share_kw) - shown_load_kw, sample.setpoint_kw, 0.0),
         max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
     )
+    state.connection_room_kw, state.draw_room_kw = connection_kw, draw_kw if limit_kw > -np.inf else limit_kw
+    power_kw = min(wanted_kw, battery.kw, connection_kw, draw_kw)
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
     power_kw = min(power_kw, max(state.grant_kw, -most_out_kw))
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)

@@ -36,6 +36,8 @@ STATE = np.dtype(
         ("count", "i8"),
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
         ("setpoint_kw", "f8"),  # as last commanded
+        ("connection_room_kw", "f8"),  # the most charging that the connection allowed at the last step
+        ("draw_room_kw", "f8"),  # the same for the co-op's limit; -inf where charging is closed
         ("awarded_in", "f8"),  # the last interval in which a signal released its award
         ("is_refilling", "i8"),  # its backup
         ("spent_to_kwh", "f8"),  # the charge at which its own last discharge ended

@@ -1,5 +1,6 @@
 """What a farm's devices and a feeder's meter measure at one moment."""
 
+import math
 from typing import NamedTuple
 
 NIGHT_DRAW_KW = 2.0  # at most, of a solar inverter
@@ -27,5 +28,28 @@ class DeviceSample(NamedTuple):
         return self.grid_kw - self.battery_kw + self.solar_kw
 
 
-class SampleWithoutSolar(DeviceSample):
-    """A sample whose solar inverter was silent. Its `solar_kw` is 0, which is right only at night."""
+class Sample(NamedTuple):
+    """A `DeviceSample` as the controller uses it: with its time, and with a figure for silent solar."""
+
+    grid_kw: float
+    solar_kw: float
+    battery_kw: float
+    stored_kwh: float
+    trouble: str
+    taken_s: float  # the farm's uptime when it was read
+    has_solar: bool = True  # If not, `solar_kw` is 0, which is right only at night.
+
+    @classmethod
+    def of(cls, read: DeviceSample, taken_s: float) -> "Sample":
+        """Solar inverters sleep at night, when batteries charge. The meter sees the draw without them."""
+        sample = cls(*read, taken_s)
+        return sample.without_solar() if math.isnan(read.solar_kw) else sample
+
+    @property
+    def demand_kw(self) -> float:
+        """The farm's own load, before its solar and its battery."""
+        return self.grid_kw - self.battery_kw + self.solar_kw
+
+    def without_solar(self) -> "Sample":
+        """The same, with its solar figure missing."""
+        return self._replace(solar_kw=0.0, has_solar=False)

@@ -18,8 +18,6 @@ __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "Reservin
 ENTRY_POINT_GROUP = "lowmere.drivers"
 # That a battery with a fixed timeout may take to stop: a grant is used for 25 s, and must be over in 30.
 LONGEST_WATCHDOG_S = 5
-# From a command until a meter whose readings have no time must show it. Any longer, and they may be old.
-UNDATED_ANSWER_S = 15
 _BUILT_IN = {
     "sunspec": f"{__name__}.sunspec:KIND [modbus]",
     "modbus": f"{__name__}.modbus:KIND [modbus]",

@@ -12,7 +12,7 @@ from collections.abc import Awaitable
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.samples import DeviceSample
 from lowmere.runtime.clock import Clock
 
 PATIENCE_S = 10.0  # for which a caller waits
@@ -58,10 +58,8 @@ class GuardedDriver:
         asked_s, given = self._clock.uptime_s(), await _in_time(self._driver.read())
         self._refuse_if_late(asked_s)  # No timeout fires for an answer that waited while we were paused.
         grid_kw, solar_kw, battery_kw, kwh = (math.nan if each is None else float(each) for each in given[:4])
-        sample = DeviceSample(grid_kw, solar_kw, battery_kw, kwh, str(given.trouble or ""))
         self._ran_in_doubt &= not abs(battery_kw) < IDLE_KW
-        # Solar inverters sleep at night, when batteries charge. The meter sees the whole draw without them.
-        return SampleWithoutSolar(*sample._replace(solar_kw=0.0)) if math.isnan(sample.solar_kw) else sample
+        return DeviceSample(grid_kw, solar_kw, battery_kw, kwh, str(given.trouble or ""))
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""

@@ -9,14 +9,17 @@ import math
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import BatteryResponse
+from lowmere.core.control.checks import DeviceChecks
+from lowmere.core.control.decide import Decision, Lease, decide
 from lowmere.core.control.export import AT_LIMIT
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
+from lowmere.core.control.health import Condition, Finding, Health, Scale
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
 from lowmere.core.control.tracking import highest_load_kw, interval_means, new_states
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
-from lowmere.core.grid.samples import DeviceSample, SampleWithoutSolar
+from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.farm import local
@@ -42,12 +45,17 @@ class BatteryCommand(NamedTuple):
 
     # A sentence for each faulty part: meter, solar, battery or clock. With any, the battery idles.
     troubles: dict[str, str]
-    setpoint_kw: float = 0.0  # positive is charging
+    decision: Decision = Decision()
     ends_s: float = math.inf  # the uptime by which it must have run out, since the signal behind it lapses
     bounds: Bounds | None = None  # None if it could not plan
     is_tracked: bool = False  # whether the sample was believed, and counts in the interval's means
     solar_limit_kw: float | None = None  # the most that the panels may give; None with no export cap
     solar_fallback_kw: float = 0.0  # the same, once this command has run out
+
+    @property
+    def setpoint_kw(self) -> float:
+        """The battery's power; positive is charging."""
+        return self.decision.setpoint_kw
 
 
 class BatteryController:
@@ -61,19 +69,19 @@ class BatteryController:
         self.model: Model = ScenarioPlanner()
         self.planning = local.Planning()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
-        self.response = BatteryResponse()  # Tell it of every command that the battery takes.
+        self.response = BatteryResponse()  # Tell it of every command that is sent.
+        self.health = Health()
+        self.checks: DeviceChecks | None = None  # of a real farm's devices
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
-        self.knows_solar = True  # False if nobody has said whether it has panels, which would hide demand
-        self.has_unproved_figure = False  # which may be too small, and so hide demand
+        self.scale = Scale.PROVED
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
         self._interval = 0  # of the last plan or turn
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
-        self.is_meter_doubted = False  # That draw may be a dead meter's, or only an idle site's.
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
         self._curtailed_in = -1  # the last interval in which its solar was at its limit
@@ -124,7 +132,7 @@ class BatteryController:
             self._inputs = self._step_inputs(interval, active)
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()
-            if refusal or not self.knows_solar:  # The check was made without this farm's demand.
+            if refusal or self.scale is Scale.DOUBTED:  # The check was made without this farm's demand.
                 closed = self._inputs.bounds._replace(allowance_kw=-math.inf, award_kw=-math.inf)
                 self._inputs = self._inputs._replace(bounds=closed)
         return self.inputs
@@ -173,25 +181,42 @@ class BatteryController:
         """The farm's draw and its battery's power, for the live sum; None with no sound and recent sample."""
         return self._believed[1:] if uptime_s <= self._believed[0] + self.sample_life_s else None
 
-    def withhold_live_kw(self) -> None:
-        """Keep the last sample out of the live sum, since its meter is at fault."""
-        self._believed = -math.inf, 0.0, 0.0
-
-    def turn(self, moment: Clocks, sample: DeviceSample, clock_trouble: str = "") -> BatteryCommand:
+    def turn(self, moment: Clocks, read: DeviceSample | Sample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
+        sample = read if isinstance(read, Sample) else Sample.of(read, moment.uptime_s)
         self._interval = int(moment.now_s // INTERVAL_S)
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
-        command = self._command(moment, sample, clock_trouble)
+        command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
         if (share_kw := self.export_share_kw) is None:
             return command
         limit_kw = float(self.control_state["solar_limit_kw"])
-        if command.troubles.keys() == {"battery"} and not isinstance(sample, SampleWithoutSolar):
+        if command.troubles.keys() == {"battery"} and sample.has_solar:
             limit_kw = limit_without_battery_kw(self.control_state, moment, sample, share_kw)
-        elif not command.is_tracked or isinstance(sample, SampleWithoutSolar):
+        elif not command.is_tracked or not sample.has_solar:
             limit_kw = self.control_state["solar_limit_kw"] = share_kw
         return command._replace(solar_limit_kw=limit_kw, solar_fallback_kw=share_kw)
 
-    def _command(self, moment: Clocks, sample: DeviceSample, clock_trouble: str) -> BatteryCommand:
+    def _decided(
+        self, moment: Clocks, sample: Sample, command: BatteryCommand, found: list[Finding]
+    ) -> BatteryCommand:
+        """Bring the health up to date, and decide."""
+        lease = Lease(command.ends_s - moment.uptime_s, COMMAND_LIFE_S)
+        if self.checks:
+            found += self.checks.findings(sample, self.site, self.history, self._interval)
+            if command.bounds:
+                firm_kw = max(command.bounds.allowance_kw - (sample.grid_kw - sample.battery_kw), 0.0)
+                lease = lease._replace(firm_kw=firm_kw, response_s=self.response.reported_s or 0)
+        self.health.update(sample.taken_s, found + [Finding(Condition.UNREADABLE)] * bool(command.troubles))
+        if any(each.is_unsummed for each in self.health.found):
+            self._believed = -math.inf, 0.0, 0.0
+        if command.is_tracked and Condition.OUT_OF_STEP in self.health:  # It idles, but no part is at fault.
+            command = command._replace(troubles={})
+        return command._replace(decision=decide(self.control_state, self.site.battery.kw, self.health, lease))
+
+    def _stepped(
+        self, moment: Clocks, sample: Sample, clock_trouble: str
+    ) -> tuple[BatteryCommand, list[Finding]]:
+        """Take the control step, if the sample has every figure that it needs."""
         state, silent = self.control_state, f"silent: {sample.trouble}" if sample.trouble else "silent"
         self._believed = -math.inf, 0.0, 0.0
         troubles = {"clock": clock_trouble} if clock_trouble else {}
@@ -200,16 +225,15 @@ class BatteryController:
         if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
             troubles["battery"] = silent
         elif not state["is_shadow"]:
-            self.response.sampled(moment.uptime_s, sample, self.site)
+            self.response.sampled(sample, self.site)
             state["response_s"] = self.response.assumed_s
         if troubles:
-            state["setpoint_kw"] = 0.0
-            return BatteryCommand(troubles)
-        if isinstance(sample, SampleWithoutSolar):  # Too little sun would understate its demand.
+            return BatteryCommand(troubles), []
+        if not sample.has_solar:  # Too little sun would understate its demand.
             sample = sample._replace(solar_kw=self.history.most_solar_kw(int(moment.now_s // INTERVAL_S)))
         return self._steer(moment, sample)
 
-    def _steer(self, moment: Clocks, sample: DeviceSample) -> BatteryCommand:
+    def _steer(self, moment: Clocks, sample: Sample) -> tuple[BatteryCommand, list[Finding]]:
         state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
         ratings = SiteRatings.of(self._trust.sized_site)
         given = tuple(map(float, moment)), tuple(map(float, sample[:4])), ratings
@@ -227,24 +251,24 @@ class BatteryController:
                 load_kw = sample.demand_kw - sample.solar_kw
                 inputs = inputs._replace(bounds=_at_load(inputs.bounds, self._planned_load_kw, load_kw))
         verdict = turn(state, *given, inputs, self.signal.held)
-        wanted_kw = float(state["setpoint_kw"])
-        state["setpoint_kw"] = self.response.allowed_kw(wanted_kw, self.site)
+        found = self.response.findings(float(state["setpoint_kw"]), self.site)
         # A verdict of 0 is SOUND.
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
-        self.is_meter_doubted = not (is_sound or verdict) and self.history.may_hide_load(interval)
+        if not (is_sound or verdict) and self.history.may_hide_load(interval):
+            found.append(Finding(Condition.LOAD_MAY_BE_HIDDEN))  # or the site is only idle
         if verdict <= HUGE_IMPORT:  # Load beyond a listing must be told.
             self._believed = moment.uptime_s, sample.grid_kw, float(state["shown_kw"])
         if is_sound:
             granted = HeardSignal(float(state["signal_s"]))  # The receiver may have been replaced since.
             ends_s = granted.issued_s + COMMAND_LIFE_S if granted.is_fresh(moment.uptime_s) else math.inf
-            return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)
+            return BatteryCommand({}, ends_s=ends_s, bounds=inputs.bounds, is_tracked=True), found
         fault = verdict or (NEGATIVE if sample.demand_kw < 0 else None)
         doubt = (
             explain(fault, sample, self.site) if fault else "its readings are stuck, or too low to be true"
         )
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
-        return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT)
+        return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT), found
 
 
 def _at_load(bounds: Bounds, planned_kw: float, load_kw: float) -> Bounds:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw
 from lowmere.core.control.tracking import ControlSample
-from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.export import SHARED, needed_share_of, share_of
 from lowmere.core.protocol.farm.state import Clocks
@@ -62,7 +62,7 @@ def _part_of_the_feeders(
     return ExportShare(share * export_kw, needed_kw)
 
 
-def limit_without_battery_kw(state: Any, moment: Clocks, sample: DeviceSample, share_kw: float) -> float:
+def limit_without_battery_kw(state: Any, moment: Clocks, sample: Sample, share_kw: float) -> float:
     """Sets the limit on solar while the battery is silent. Whatever that does counts as demand."""
     known = ControlSample(
         *map(float, (moment.now_s, sample.grid_kw + sample.solar_kw, sample.solar_kw, 0, 0, 0))
@@ -80,7 +80,7 @@ class InverterWatch:
         self._is_unlimited_in_sun = False  # It has shown sun since it last took a limit.
         self._over_since_s, self._ignored_s, self._sampled_s = math.inf, -math.inf, 0.0
 
-    def sampled(self, uptime_s: float, sample: DeviceSample, limit_kw: float) -> None:
+    def sampled(self, uptime_s: float, sample: Sample, limit_kw: float) -> None:
         """Take a sample, and the limit that the solar was under. The meter shows a silent inverter's sun."""
         has_sun = sample.solar_kw > OVER_LIMIT_KW or -sample.grid_kw > OVER_LIMIT_KW
         self._is_unlimited_in_sun = not self.took_limit and (has_sun or self._is_unlimited_in_sun)

@@ -20,6 +20,7 @@ from lowmere.core.control.dispatch import (
     room_taken_kw,
 )
 from lowmere.core.control.grant import NO_SIGNAL
+from lowmere.core.control.health import Scale
 from lowmere.core.control.leftover import LeftoverValue
 from lowmere.core.control.meter_validator import SiteRatings
 from lowmere.core.control.planner import CELLS, BatteryParams, Plan, PlanInputs, Targets, targets_at
@@ -92,8 +93,7 @@ class LocalFarm(Protocol):
     history: MeterHistory
     model: Model
     planning: Planning
-    knows_solar: bool
-    has_unproved_figure: bool
+    scale: Scale
 
     @property
     def site(self) -> Site:
@@ -199,7 +199,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
     headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
-    may_hide_load = not farm.knows_solar or (reading and math.isnan(reading[0]))
+    may_hide_load = farm.scale is Scale.DOUBTED or (reading and math.isnan(reading[0]))
     if may_charge := has_battery(site) and not (farm.shadow_kw or may_hide_load):
         wanted_kw[0] = site.battery.kw
     if may_charge and tariff:
@@ -240,16 +240,12 @@ def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()
 def declared_peaks(farm: LocalFarm, now: int) -> Declaration:
     """What the farm declares in interval `now`. Solar that is not proved may be there, whatever it reads."""
     declared = declaration(farm.site, farm.history, now, _unmeasured_kw(farm))
-    return declared if _is_proved(farm) else declared._replace(has_sun=True)
-
-
-def _is_proved(farm: LocalFarm) -> bool:
-    return farm.knows_solar and not farm.has_unproved_figure
+    return declared if farm.scale is Scale.PROVED else declared._replace(has_sun=True)
 
 
 def _unmeasured_kw(farm: LocalFarm) -> float:
     """How far its demand may be above its readings. Unstated or unproved solar may hide any amount."""
-    return farm.unsteered_kw if _is_proved(farm) else farm.site.connection_kw[0]
+    return farm.unsteered_kw if farm.scale is Scale.PROVED else farm.site.connection_kw[0]
 
 
 def binding_share_kw(site: Site, interval: int, active: ActiveLimits) -> float:
@@ -365,8 +361,7 @@ class StandaloneFarm:
     model: Model
     shadow_kw: float = 0.0
     planning: Planning = field(default_factory=Planning)
-    knows_solar: bool = True
-    has_unproved_figure: bool = False
+    scale: Scale = Scale.PROVED
 
     @property
     def unsteered_kw(self) -> float:

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from lowmere.core.control.health import Condition
 from lowmere.core.grid.site import Site
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.active_limits import LimitSelector
@@ -56,7 +57,7 @@ class FarmMachine:
         self.live = FarmLiveSum(
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )
-        self.live.is_doubted = lambda: self.battery.is_meter_doubted
+        self.live.is_doubted = lambda: Condition.LOAD_MAY_BE_HIDDEN in self.battery.health
         self.live.counted_peak_kw = self.round.counted_peak_kw
         self._note_if_outgrown()
 

@@ -1,0 +1,76 @@
+"""The checks of a real farm's devices, run in order on each sample. A simulated farm's devices need none."""
+
+import math
+from typing import NamedTuple
+
+from lowmere.core.control.battery_response import BatteryResponse
+from lowmere.core.control.cross_check import CrossCheck
+from lowmere.core.control.dispatch import has_battery
+from lowmere.core.control.health import Condition, Finding, Health, Trust, present
+from lowmere.core.control.rescaled import RescaleWatch
+from lowmere.core.grid.history import MeterHistory
+from lowmere.core.grid.samples import Sample
+from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, Site
+
+# From a command until a meter whose readings have no time must show it. Any longer, and they may be old.
+UNDATED_ANSWER_S = 15
+
+
+class Devices(NamedTuple):
+    """What the farm's config and `lowmere farm check` have shown of its devices."""
+
+    is_shadow: bool  # If so, nothing is commanded.
+    is_battery_tried: bool  # by the check, which may have seen only a meter
+    has_own_programme: bool  # The check saw the battery run after a command had run out.
+    has_undated_meter: bool  # whose readings may have been delayed unseen
+
+
+class DeviceChecks:
+    """Give it each sample. Its `findings` are for the `Health` table."""
+
+    def __init__(self, devices: Devices, health: Health, response: BatteryResponse) -> None:
+        self._devices, self._health, self._response = devices, health, response
+        self._rescale_watch = RescaleWatch(is_live=not devices.is_shadow)
+        self.cross_check = CrossCheck(health, response.commands)
+
+    def believed(self, sample: Sample, site: Site) -> Sample:
+        """Take a sample. It is returned without any figure that is false."""
+        sample = self._rescale_watch.checked(sample, site)
+        if self._devices.is_shadow:
+            return sample
+        for condition, sentence, *_ in self._rescale_watch.findings:
+            if condition is Condition.METER_FALSE and self._health.trust is Trust.SUSPECT:
+                self.cross_check.stop(sample.taken_s, Finding(Condition.METER_DISPROVED, sentence))
+        return self.cross_check.checked(sample, site.battery.kw, self._response.assumed_s)
+
+    def findings(self, sample: Sample, site: Site, history: MeterHistory, interval: int) -> list[Finding]:
+        """All that is wrong or in doubt, given the sample that was last believed."""
+        found = self._rescale_watch.findings + self.cross_check.findings()
+        found += present(
+            {
+                Condition.METER_IN_WATTS: _is_in_watts(sample.grid_kw, site, history, interval),
+                Condition.POWER_MAY_BE_HIDDEN: self._response.may_hide_power(sample.taken_s, site),
+            }
+        )
+        response_s = self._response.measured_s or 0
+        if self._devices.has_undated_meter and response_s > UNDATED_ANSWER_S + RESPONSE_STEP_S:
+            sentence = (  # Only a move of the battery can show that the delay has ended.
+                f"a command takes {response_s:g} s to show, so readings may be old, and the battery "
+                "charges at a tenth of its power: make the gateway prompt, or give `driver.grid.time_path`"
+            )
+            found.append(Finding(Condition.METER_LATE, sentence))
+        if has_battery(site) and not self._devices.is_battery_tried:
+            sentence = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
+            found.append(Finding(Condition.UNTRIED, sentence))
+        return found
+
+
+def _is_in_watts(grid_kw: float, site: Site, history: MeterHistory, interval: int) -> bool:
+    """Whether the meter is far beyond both the connection and the week's readings.
+
+    With no such readings the listing may be what is wrong, and the cap check must hear of the load (P3).
+    """
+    if math.isnan(grid_kw) or grid_kw <= MOST_CONNECTIONS * max(site.connection_kw):
+        return False
+    week = history.week_before(interval)
+    return bool(week.is_sound.any() and grid_kw > MOST_CONNECTIONS * week.demand_kw[week.is_sound].max())
