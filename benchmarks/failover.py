@@ -8,7 +8,8 @@ from pathlib import Path
 import pyarrow.parquet as pq
 
 from benchmarks.arguments import add_silent, parser_for
-from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
+from benchmarks.driver.simulation import AgedSimulation
+from lowmere.lab.cluster.simulation import SimulationOptions
 from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Faults, ReplicaEvent
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import stored_evidence
@@ -64,7 +65,7 @@ def main() -> None:
     fleet = generate(given.farms, 1, days=8 + rounds // 24, seed=given.seed)
     with tempfile.TemporaryDirectory() as folder:
         out = given.out or Path(folder)
-        simulation = Simulation(
+        simulation = AgedSimulation(
             fleet, out, SimulationOptions(rounds, given.replicas, seed=given.seed), faults
         )
         result = simulation.run()

@@ -15,6 +15,7 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
+from benchmarks.driver.replicas import age, deployed
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.keepers import draw_keepers
@@ -24,7 +25,7 @@ from lowmere.farm.config import driver_of, read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.lab.cluster.local import cluster_folders
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.lab.cluster.processes import LOWMERE, ProcessGroup, ReplicaProcess
+from lowmere.lab.cluster.processes import LOWMERE, ProcessGroup
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
@@ -158,9 +159,10 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
     ((server, config),) = stack.enter_context(cluster_folders(folder, keys, bootstrap, ["only"])).items()
     configs = write_farms(folder, fleet, keys, server, settings)
     watched = choose(fleet, configs, folder / "cache")
-    replica = ReplicaProcess.deployed(config, folder / "replica.log")
+    replica = deployed(config, folder / "replica.log")
     stack.callback(replica.kill)
     replica.start()
+    await age(config, {fleet.feeders[0].feeder_id: given.farms})
     for index in range(CROWD_PROCESSES):
         share = list(configs.values())[index::CROWD_PROCESSES]
         crowd = multiprocessing.get_context("spawn").Process(target=run_crowd, args=[share], daemon=True)

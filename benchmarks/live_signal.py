@@ -21,6 +21,8 @@ import numpy as np
 import psutil
 
 from benchmarks.arguments import parser_for
+from benchmarks.driver.history import store_history
+from benchmarks.driver.replicas import deployed
 from benchmarks.signal_farms import Counts, run_farms
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import decode
@@ -29,7 +31,6 @@ from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.cluster.local import cluster_folders
-from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
@@ -67,7 +68,7 @@ class Coop:
         configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, "abc"))
         servers, self.replicas, self.stores = list(configs), {}, {}
         for server, config in configs.items():
-            self.replicas[server.name] = replica = ReplicaProcess.deployed(config, config.with_name("log"))
+            self.replicas[server.name] = replica = deployed(config, config.with_name("log"))
             self._member = read_replica_config(config).member
             self.stores[server.name] = store = Client(
                 self._member.local_client_url, self._member.tls.client()
@@ -205,6 +206,7 @@ async def main(given: argparse.Namespace) -> None:
         fleet = dataclasses.replace(fleet, first_interval=first_interval)
         coop = Coop(folder, stack, fleet, given.processes)
         await persist(lambda _: put_tariff(coop.stores["a"], tariff_days(fleet)))
+        await store_history(coop.stores["a"], {coop.feeder.feeder_id: coop.farms}, time.time())
         if given.traffic:
             await measure_traffic(coop)
         await WallClock().sleep_until(coop.settings.epoch_s + BUSY_S / 3)

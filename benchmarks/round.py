@@ -15,8 +15,9 @@ import psutil
 import pyarrow.parquet as pq
 
 from benchmarks.arguments import add_silent, parser_for
+from benchmarks.driver.simulation import AgedSimulation
 from lowmere.lab.cluster.lockstep import Lockstep
-from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
+from lowmere.lab.cluster.simulation import SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -151,7 +152,7 @@ def measure(given: argparse.Namespace) -> Measured:
         fleet = read_fleet(given.out / "fleet")
     with nullcontext(given.out / "run") if given.out else tempfile.TemporaryDirectory() as folder:
         meter = Meter(Path(folder), given.rounds)
-        simulation = Simulation(fleet, Path(folder), options, faults)
+        simulation = AgedSimulation(fleet, Path(folder), options, faults)
         with timed_hours(meter, not given.no_ticks):
             summary = simulation.run(meter.on_round).summary
         rounds = pq.read_table(Path(folder) / "rounds.parquet")

@@ -11,7 +11,8 @@ from pathlib import Path
 import pyarrow.parquet as pq
 
 from benchmarks.arguments import parser_for
-from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
+from benchmarks.driver.simulation import AgedSimulation
+from lowmere.lab.cluster.simulation import SimulationOptions
 from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -49,7 +50,7 @@ def simulate(given: argparse.Namespace) -> None:
     options = SimulationOptions(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
-    Simulation(fleet, out / "run", options, read_faults(out / "faults.json", fleet, given.replicas)).run(
+    AgedSimulation(fleet, out / "run", options, read_faults(out / "faults.json", fleet, given.replicas)).run(
         lambda round: print(f"round {round} after {time.monotonic() - began_s:.0f} s", file=sys.stderr)
     )
 

@@ -1,9 +1,10 @@
 """What an operator and an installer wait for, and what three idle replicas cost.
 
-It uses only the command line, so `--lowmere` can name any release's program.
+It times only the command line and the API, so `--lowmere` can name any release's program.
 """
 
 import argparse
+import asyncio
 import contextlib
 import os
 import ssl
@@ -18,6 +19,8 @@ from pathlib import Path
 from statistics import median
 
 import psutil
+
+from benchmarks.driver.replicas import age
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw,export_kw"
 
@@ -40,10 +43,13 @@ class Coop:
         places = [f"--replica=r{n}=127.0.0.1:{self.options.port + 100 * n}" for n in range(3)]
         self.run("init", "coop", *places, f"--round-s={round_s}").check_returncode()
         os.environ["LOWMERE_OPERATOR"] = str(Path("coop/operator.toml").resolve())
+        os.environ["XDG_STATE_HOME"] = str(Path("state").resolve())
         self.replicas = [
             self.stack.enter_context(self.running("replica", f"coop/replicas/r{n}/replica.toml"))
             for n in range(3)
         ]
+        sizes = {f"f{feeder}": farms_each for feeder in range(feeders)}
+        asyncio.run(age(Path("coop/replicas/r0/replica.toml"), sizes))
         wait_for(lambda: self.run("status").stdout.startswith("Rounds are running"))
 
     def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -22,12 +22,14 @@ from benchmarks.at_scale.hosts import run_farms
 from benchmarks.at_scale.plan import QUIET_S, SAMPLE_S, Plan, Run
 from benchmarks.at_scale.replica import run_replica
 from benchmarks.at_scale.report import print_report
+from benchmarks.driver.history import MONTH_DAYS, history_bytes
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
 from lowmere.runtime.files import raise_open_file_limit
 
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
+HISTORY_BYTES_PER_S = 8e6
 COLD_START_S, COLD_START_S_PER_FARM = 20.0, 0.001
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
@@ -56,6 +58,7 @@ def parse() -> argparse.Namespace:
     planning.add_argument(
         "--warm-s", type=float, help="from the farms' start to the first round; or by the farms"
     )
+    planning.add_argument("--history-days", type=int, default=MONTH_DAYS, help="that the store begins with")
     planning.add_argument("--unreliable", type=float, default=0.05, help="late, and as many reconnecting")
     planning.add_argument("--silent", type=float, default=0.005, help="connected, but not answering checks")
     planning.add_argument(
@@ -103,6 +106,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         seed=given.seed,
         whole_farms=min(whole, farms) if given.light else farms,
         warm_s=given.warm_s or COLD_START_S + COLD_START_S_PER_FARM * farms + QUIET_S,
+        history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
         paused=given.pause,
     )
@@ -111,7 +115,9 @@ def plan_of(given: argparse.Namespace) -> Plan:
 def run_here(given: argparse.Namespace, folder: Path) -> None:
     (plan := plan_of(given)).save(folder)
     warm_up()
-    start_s = time.time() + SET_UP_S + SET_UP_S_PER_FARM_AND_CORE * plan.farms / given.processes + plan.warm_s
+    farms_s = SET_UP_S_PER_FARM_AND_CORE * plan.farms / given.processes
+    history_s = history_bytes(plan.farms, plan.feeders, plan.history_days) / HISTORY_BYTES_PER_S
+    start_s = time.time() + SET_UP_S + farms_s + history_s + plan.warm_s
     start_s, out = start_s + -start_s % SAMPLE_S, given.out or folder
     shared = f"--plan={folder}", f"--data={folder}", f"--out={out}", f"--start={start_s:.0f}"
     parts = [

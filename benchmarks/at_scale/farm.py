@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from benchmarks.at_scale.plan import Run, feeder_id, short_digest
 from benchmarks.at_scale.records import Records
-from benchmarks.at_scale.sums import SumRecorder
+from benchmarks.at_scale.sums import no_noise
 from lowmere.client.connection import dialler
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.samples import DeviceSample
@@ -74,7 +74,7 @@ class RecordedFarm(RoundClient):
         super().__init__(config, clock, self._faulty_link.dial, self._note_saved, list_cache=list_cache)
         self._run, self._traces, self._records = run, traces, records
         self._issued_s, self.news = -math.inf, _Callback(self._note_signal)
-        SumRecorder(self.machine.live, traces.row, traces.feeder, records)
+        self.machine.live.seeded_noise = no_noise
         past = int(time.time() // INTERVAL_S) - traces.first_interval
         self.machine.battery.history.record(
             traces.first_interval, traces.demand_kw[:past], traces.solar_kw[:past]

@@ -43,6 +43,8 @@ class Figures:
         finite_s = waits_s.clip(max=plan.round_s)  # The next chance is a whole round later.
         sums, wrong_sums = check_sums(self.tables)
         stalls, owned = self.tables["stalls"], self.tables["owned"]
+        began_s = max(self.tables["farms"]["began_s"], default=run.end_s)
+        filled_s = max(self.tables["filled"]["at_s"], default=run.end_s)
         figures = {
             "farms": plan.farms,
             "feeders": plan.feeders,
@@ -66,7 +68,7 @@ class Figures:
             "wrong_sums": wrong_sums,
             "wrong_outcomes": self.wrong_outcomes(),
             "load_late_p99_s": quantile(stalls["late_s"][stalls["at_s"] > span_s[0]], 0.99),
-            "load_began_late_s": max(self.tables["farms"]["began_s"], default=run.end_s) - run.connect_s,
+            "load_began_late_s": max(began_s, filled_s) - run.connect_s,
         }
         return {
             name: round(value, 6) if isinstance(value, float) else value for name, value in figures.items()

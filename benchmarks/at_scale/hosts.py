@@ -15,8 +15,9 @@ import uvloop
 
 from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, WholeFarm
 from benchmarks.at_scale.lines import Lines
-from benchmarks.at_scale.plan import QUIET_S, Run
+from benchmarks.at_scale.plan import QUIET_S, Run, number_in
 from benchmarks.at_scale.records import Records
+from benchmarks.at_scale.sums import SumRecorder
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
@@ -33,7 +34,6 @@ def run_farms(run: Run, part: int, processes: int, data: Path, out: Path) -> Non
     Whole controllers have processes of their own, so that their planning delays no light farm.
     """
     fleet, records = run.fleet(), Records()
-    numbers = {feeder.feeder_id: number for number, feeder in enumerate(fleet.feeders)}
     if part == 0:
         for number, feeder in enumerate(fleet.feeders):
             records.add("feeders", number, len(feeder.sites), feeder.cap_kw)
@@ -42,7 +42,7 @@ def run_farms(run: Run, part: int, processes: int, data: Path, out: Path) -> Non
     def traces_of(row: int) -> Traces:
         site_id, kw = fleet.site_ids[row], (fleet.demand_kw[row], fleet.solar_kw[row])
         return Traces(
-            row, numbers[fleet.feeder_of(site_id).feeder_id], fleet.site(site_id), fleet.first_interval, *kw
+            row, number_in(fleet.feeder_of(site_id).feeder_id), fleet.site(site_id), fleet.first_interval, *kw
         )
 
     rows = np.random.default_rng(run.plan.seed).permutation(run.plan.farms)
@@ -78,6 +78,7 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
         os.fsync = os.fdatasync = lambda descriptor: None
     gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.
     records, lines = Records(), Lines(run.plan.uplink_mbit_s)
+    SumRecorder(records).attach()
     farms = [kind(run, each, data, records) for each in traces]
     gc.freeze()
 

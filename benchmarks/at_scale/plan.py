@@ -30,6 +30,7 @@ class Plan(msgspec.Struct, frozen=True):
     seed: int
     whole_farms: int  # that run the whole controller. The others are light.
     warm_s: float  # from when all farms start until the first round
+    history_days: int
     uplink_mbit_s: float | None = None  # of each farm
     paused: int = 0  # how many replicas stand still: see `Run.pause_s`
 
@@ -74,6 +75,11 @@ class Run:
 def feeder_id(number: int) -> str:
     """The id that the fleet gives a feeder."""
     return f"feeder-{number:03}"
+
+
+def number_in(name: str) -> int:
+    """A feeder's number or a farm's row, given its id."""
+    return int(name.rpartition("-")[2])
 
 
 def short_digest(sha256: str) -> int:

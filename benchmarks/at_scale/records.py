@@ -21,13 +21,14 @@ TABLES = {
     "saved": "farm round version digest at_s",
     "draws": "farm round draw_kw battery_kw",  # a round's means
     # A report is named by its stock of pads and its tick.
-    "reports": "report farm fence tick at_s kw low_kw high_kw",
+    "reports": "report farm fence tick at_s kw dither low_kw high_kw",
     "entries": "feeder at_s reports",  # each sum that a keeper was asked for, and how many reports it counts
     "counted": "report",  # those reports, entry after entry
     "stalls": "at_s late_s",  # of a process of farms
     "traffic": "at_s farms bytes",  # so far, with headers, on the lines of so many farms
     "sums": "feeder measured_s stored_s kw",  # as the store showed them
     "rounds": "feeder round version digest counted checked due_s",  # likewise; version 0 was refused
+    "filled": "at_s",  # when the store had its prices and its history
     "owned": "began_s at_s",  # when a replica started, and when it first saw an owner for every feeder
 }
 

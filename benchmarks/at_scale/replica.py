@@ -10,16 +10,18 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, short_digest
+from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
 from benchmarks.at_scale.records import Records
+from benchmarks.driver.history import store_history
+from benchmarks.driver.replicas import deployed, store_of
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.owner.round_config import with_noise_floor
+from lowmere.core.protocol.settings import Prices
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import write_replica
-from lowmere.replica.config import read_replica_config
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client, StoreUnavailable, under
@@ -35,18 +37,16 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         fleet = run.fleet()
         bootstrap = Bootstrap(run.settings, tuple(map(with_noise_floor, fleet.feeders)))
         write_replica(config.parent, run.keys, bootstrap, server, run.plan.servers, server.listen_host)
-        prices = tariff_days(fleet)
+        prices, sizes = tariff_days(fleet), {feeder.feeder_id: len(feeder.sites) for feeder in fleet.feeders}
         del fleet, bootstrap
-    replica = ReplicaProcess.deployed(config, out / f"replica-{number}.log")
-    replica.env["XDG_STATE_HOME"] = str((data / "state").absolute())
-    member, records = read_replica_config(config).member, Records()
-    store = Client(member.local_client_url, member.tls.client(), TICK_S)
+    replica = deployed(config, out / f"replica-{number}.log")
+    store, records = store_of(config, TICK_S), Records()
     replica.start()
     watching = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
     if is_paused := 0 < number <= run.plan.paused:
         watching.append(_pause(run, replica))
     if prices and number == 0:
-        watching.append(persist(lambda _: put_tariff(store, prices)))
+        watching.append(_fill_store(run, store, prices, sizes, records))
     try:
         async with asyncio.TaskGroup() as group:
             tasks = list(map(group.create_task, watching))
@@ -60,6 +60,14 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         await store.close()
         await asyncio.sleep(SAMPLE_S)  # The others need a majority to read theirs.
         replica.kill()
+
+
+async def _fill_store(
+    run: Run, store: Client, prices: list[Prices], sizes: dict[str, int], records: Records
+) -> None:
+    await persist(lambda _: put_tariff(store, prices))
+    await store_history(store, sizes, run.start_s, run.plan.history_days)
+    records.add("filled", time.time())
 
 
 async def _pause(run: Run, replica: ReplicaProcess) -> None:
@@ -95,7 +103,6 @@ async def _record_owners(run: Run, store: Client, records: Records) -> None:
 
 async def _record_sums(run: Run, number: int, store: Client, records: Records) -> None:
     """Read each feeder's last sum once a tick. Replicas take turns, so every sum is seen while any runs."""
-    numbers = {feeder_id(feeder): feeder for feeder in range(run.plan.feeders)}
     turn_s = TICK_S * (number + 0.5) / len(run.plan.servers)
     while True:
         await asyncio.sleep(TICK_S - (time.time() - turn_s) % TICK_S)
@@ -103,8 +110,7 @@ async def _record_sums(run: Run, number: int, store: Client, records: Records) -
             for item in (await store.read(under(layout.LIVE)))[0]:
                 record = decode(item.value, DrawRecord)
                 if (status := record.loop.status).draw_kw is not None and status.measured_s is not None:
-                    feeder = numbers[layout.feeder_of(item.key)]
-                    records.add("sums", feeder, status.measured_s, record.wall_s, status.draw_kw)
+                    records.add("sums", number_in(item.key), status.measured_s, record.wall_s, status.draw_kw)
 
 
 async def _record_rounds(run: Run, store: Client, records: Records) -> None:

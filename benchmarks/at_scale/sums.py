@@ -1,61 +1,73 @@
 """Checks the live sums that owners store against the values that farms put in. Replicas run unchanged.
 
 Farms note each value that they report, and keepers note which reports each sum counts. Keepers add no noise,
-and farms round to the nearest level, so a right sum is exact.
+so a right sum is exact.
 """
 
 import time
-from functools import partial
+from collections.abc import Callable
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from benchmarks.at_scale.plan import number_in
 from benchmarks.at_scale.records import Columns, Records
-from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.live_sum.messages import StockQuery
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Stock, TickEntry
+from lowmere.core.secagg.live.client import Pads
+from lowmere.core.secagg.live.keeper import Keeper
 from lowmere.core.secagg.live.values import NOISE_WORDS, TOP_LEVEL
 
-NO_NOISE = np.full(NOISE_WORDS, 2**30)  # the middle of each word's range
 EXACT_KW = 0.1 / TOP_LEVEL  # A sum's unit is 1 / TOP_LEVEL kW.
 CLOCKS_S = 1.0  # by which machines' clocks may differ
 
 
+def no_noise(*_: int) -> np.ndarray:
+    """A keeper's words of noise, each in the middle of its range."""
+    return np.full(NOISE_WORDS, 2**30)
+
+
 class SumRecorder:
-    """Records one farm's reports, and what it is asked as a keeper."""
+    """Records the reports of this process's farms, and what its keepers total, however those travel."""
 
-    def __init__(self, live: FarmLiveSum, farm: int, feeder: int, records: Records) -> None:
-        self._live, self._farm, self._feeder, self._records = live, farm, feeder, records
-        self._kw = 0.0  # the value that is being reported
-        self._kept: dict[int, dict[int, int]] = {}  # by epoch and number: each stock's name
-        self._received, live.received = live.received, self._note_message
-        live.kw_hook, live.seeded_noise = self._note_kw, lambda *_: NO_NOISE
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self._stocks = WeakKeyDictionary[Pads, tuple[int, int]]()  # each one's name and farm
+        self._kept = WeakKeyDictionary[Keeper, list[int]]()  # the names of its stocks, by number
 
-    def _note_message(self, uptime_s: float, message: object) -> object:
-        if isinstance(message, Deal):
-            stock = [0, message.terms.fence, *message.range]
-            self._live.seeded_dither = partial(self._note_report, stock)
-        reply = self._received(uptime_s, message)
-        if isinstance(reply, Stock):
-            stock[0] = _name(reply.pads.seals)
-        # No sum opens without the first group of keepers, whose claims have each stock's first seal.
-        elif isinstance(message, StockQuery) and self._live.card in dict(message.terms.groups[0]):
-            names = (_name(claim.seal) for claim in message.claims)
-            self._kept.setdefault(message.terms.epoch, {}).update(enumerate(names, message.first))
-        elif isinstance(message, TickEntry) and reply and message.epoch in self._kept:
-            numbers, ages, _ = message.entry.reports()
-            names = np.array([self._kept[message.epoch][number] for number in numbers.tolist()])
-            self._records.add("entries", self._feeder, time.time(), len(names))
-            self._records.add_rows("counted", names + message.entry.tick - ages)
-        return reply
+    def attach(self) -> None:
+        _after(Pads, "shared", self._note_stock)
+        _after(Pads, "level", self._note_report)
+        _after(Keeper, "sketch", self._note_claims)
+        _after(Keeper, "answer", self._note_entry)
 
-    def _note_kw(self, _: object, kw: float) -> float:
-        self._kw = kw
-        return kw
+    def _note_stock(self, shared, pads: Pads, keyring, site_id: str) -> None:
+        self._stocks[pads] = _name(shared.seals), number_in(site_id)
 
-    def _note_report(self, stock: list[int], tick: int) -> float:
-        name, fence, *range_kw = stock
-        self._records.add("reports", name + tick, self._farm, fence, tick, time.time(), self._kw, *range_kw)
-        return 0.5
+    def _note_report(self, level: int, pads: Pads, tick: int, kw: float) -> None:
+        name, farm = self._stocks[pads]
+        value = kw, pads.dither(tick), *pads.range
+        self._records.add("reports", name + tick, farm, pads.terms.fence, tick, time.time(), *value)
+
+    def _note_claims(self, sketches, keeper: Keeper, first: int, challenge: int, claims) -> None:
+        if keeper._group == 0:  # No sum opens without this group, whose claims have each stock's first seal.
+            self._kept.setdefault(keeper, []).extend(_name(claim.seal) for claim in claims)
+
+    def _note_entry(self, totals, keeper: Keeper, entry) -> None:
+        if names := self._kept.get(keeper):
+            numbers, ages, _ = entry.reports()
+            feeder = number_in(keeper.terms.groups[0][0].card.feeder_id)
+            self._records.add("entries", feeder, time.time(), len(numbers))
+            self._records.add_rows("counted", np.array(names)[numbers] + entry.tick - ages)
+
+
+def _after(kind: type, name: str, note: Callable[..., None]) -> None:
+    """After each call of this method, give `note` its result and its arguments."""
+    method = getattr(kind, name)
+
+    def noted(*arguments):
+        note(result := method(*arguments), *arguments)
+        return result
+
+    setattr(kind, name, noted)
 
 
 def _name(seals: bytes) -> int:
@@ -87,7 +99,8 @@ def _true_totals_kw(reports: Columns, counts: np.ndarray, counted: np.ndarray) -
     exact = (reports["kw"].clip(low_kw, reports["high_kw"]) - low_kw) * TOP_LEVEL / span_kw.clip(1)
     order = np.argsort(reports["report"])
     names = np.append(reports["report"][order], np.inf)
-    values_kw = np.append((low_kw + span_kw * np.floor(exact + 0.5) / TOP_LEVEL)[order], np.nan)
+    levels = np.floor(exact + reports["dither"]).clip(max=TOP_LEVEL)
+    values_kw = np.append((low_kw + span_kw * levels / TOP_LEVEL)[order], np.nan)
     found = np.searchsorted(names, counted)
     counted_kw = np.where(names[found] == counted, values_kw[found], np.nan)
     return np.bincount(np.repeat(np.arange(len(counts)), counts.astype(int)), counted_kw, len(counts))

@@ -36,10 +36,14 @@ _COMMAND_WORDS: dict[ReplicaPart, str] = {
 class Replica(ReplicaProcess):
     """A simulation's replica, on the clock of the runner at `address`, and a client of its store."""
 
-    def __init__(self, number: int, config: Path, address: str, logs: Path) -> None:
+    def __init__(
+        self, number: int, config: Path, address: str, logs: Path, *, keeps_copy: bool = False
+    ) -> None:
+        """With `keeps_copy`, it keeps the default outside copy, in a folder beside its own."""
         self.number, self.member = number, read_replica_config(config).member
-        command = _COMMAND_WORDS["supervisor"], address, number, config
+        command = _COMMAND_WORDS["supervisor"], address, number, config, *["copy"] * keeps_copy
         super().__init__(Path(self.member.data_dir), *command, log=logs / f"{self.member.name}.log")
+        self.env["XDG_STATE_HOME"] = str(config.parent.with_name("state"))
         self._etcd_log = logs / f"{self.member.name}-etcd.log"
         self.faults: frozenset[ReplicaAction] = frozenset()
         # The runner goes past any proxy.
@@ -155,6 +159,7 @@ async def running_cluster(
     replicas: int,
     workers: int,
     proxied: bool,
+    keeps_copies: bool = False,
 ) -> AsyncIterator[LocalCluster]:
     """Run a simulation's replicas under the runner at `address`. Only a `proxied` cluster can be cut."""
     async with contextlib.AsyncExitStack() as stack:
@@ -163,7 +168,7 @@ async def running_cluster(
         servers, members = list(configs), []
         for number, (server, config) in enumerate(configs.items()):
             _adapt_config(config, server, proxied)
-            members.append(Replica(number, config, address, logs))
+            members.append(Replica(number, config, address, logs, keeps_copy=keeps_copies))
             stack.push_async_callback(members[-1].client.close)
         cluster = LocalCluster(servers, members)
         await stack.enter_async_context(cluster.link)

@@ -1,6 +1,6 @@
 """A real replica, which takes the time of day from the runner, and whose workers can be held by it.
 
-python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG
+python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG [copy]
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
 from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.replica.launcher import run_replica
+from lowmere.replica.outside_copy import with_a_witness
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.relay.process import Relay
 from lowmere.replica.signer.signing import run_signer
@@ -188,5 +189,7 @@ async def _paced(
 if __name__ == "__main__":
     replica_config = read_replica_config(Path(sys.argv[3]))
     log_to_stderr(replica_config.member.name)
+    if "copy" in sys.argv[4:]:
+        replica_config = with_a_witness(replica_config)
     place = sys.argv[1], int(sys.argv[2])
     run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place), relay)

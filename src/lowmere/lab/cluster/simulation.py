@@ -102,6 +102,11 @@ class Simulation:
     Creating it checks the request and begins the run folder, or raises UserError. `run` starts the processes.
     """
 
+    # Whether replicas keep outside copies. Off, so that a faults file that wipes disks leaves no other copy
+    # of the store. Benchmarks turn it on, since deployed replicas wait for their copies.
+    # See journal/decisions/a-light-load.md.
+    keeps_outside_copies = False
+
     def __init__(
         self,
         fleet: Fleet,
@@ -249,6 +254,7 @@ class Simulation:
                 replicas=replicas,
                 workers=workers,
                 proxied=proxied,
+                keeps_copies=self.keeps_outside_copies,
             )
         )
         urls = [f"http://{each.host}:{each.api_port}" for each in cluster.servers]

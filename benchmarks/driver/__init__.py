@@ -1,0 +1,1 @@
+"""What every benchmark of real processes runs its co-op with."""

@@ -1,0 +1,84 @@
+"""A month's history, for the store of a new cluster. With an empty store, a benchmark would flatter it.
+
+Every feeder gets its measured draws, an audit entry for each farm's join, and one for a cap each day.
+A run begins at round 1, so earlier rounds are filed under a second name, which is in no roster. Nothing
+reads their evidence, so random bytes of its usual size stand in for it.
+"""
+
+import asyncio
+import hashlib
+import os
+from collections.abc import Iterator, Mapping
+from functools import partial
+
+import numpy as np
+
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import encode
+from lowmere.store import layout
+from lowmere.store.audit import AuditEntry, AuditKind
+from lowmere.store.client import Client, Get, Put
+from lowmere.store.draws import RecordedDraw
+from lowmere.store.feeder_log import persist
+
+MONTH_DAYS = 30
+DAY_S = DAY * INTERVAL_S
+EVIDENCE_BYTES, EVIDENCE_BYTES_PER_FARM = 2100, 5  # of one round, compressed
+MOST_PUTS, MOST_BYTES, WRITE_S = 1000, 500_000, 30.0  # of one transaction
+
+
+def history_bytes(farms: int, feeders: int, days: int) -> int:
+    """About how large so many days' history is."""
+    return 24 * days * (EVIDENCE_BYTES * feeders + EVIDENCE_BYTES_PER_FARM * farms)
+
+
+async def store_history(
+    client: Client, sizes: Mapping[str, int], now_s: float, days: int = MONTH_DAYS
+) -> None:
+    """Store the days before today, once the cluster is founded. `sizes` has each feeder's count of farms."""
+
+    async def write(puts: list[Put]) -> None:
+        await persist(lambda _: client.txn((), puts, deadline_s=WRITE_S))
+
+    while not (await persist(partial(client.txn, (), [Get(layout.SETTINGS)], ()))).items[0]:
+        await asyncio.sleep(0.1)
+    batch, size = [], 0
+    for put in _history(sizes, range(int(now_s // DAY_S) - days, int(now_s // DAY_S))):
+        batch.append(put)
+        size += len(put.value)
+        if len(batch) == MOST_PUTS or size > MOST_BYTES:
+            await write(batch)
+            batch, size = [], 0
+    await write(batch)
+
+
+def _history(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
+    rng = np.random.default_rng(0)
+    for number, (feeder_id, farms) in enumerate(sizes.items() if days else ()):
+        keys, earlier = layout.FeederKeys(feeder_id), layout.FeederKeys(f"earlier-{feeder_id}")
+        for round in range(1, 24 * len(days) + 1):
+            yield Put(earlier.evidence(round), os.urandom(EVIDENCE_BYTES + EVIDENCE_BYTES_PER_FARM * farms))
+            yield Put(earlier.version(round), os.urandom(32))
+        for farm in range(farms):
+            site_id, joined_s = f"{feeder_id}-{farm}", days[0] * DAY_S + number + farm / farms
+            yield _audited(
+                AuditEntry(joined_s, f"farm {site_id}", f"{site_id} joined", AuditKind.JOIN, site_id)
+            )
+        for day in days:
+            what = f"capped {feeder_id} at {45 * farms} kW for the evening"
+            yield _audited(
+                AuditEntry((day + 0.5) * DAY_S + number, "operator", what, AuditKind.CAP, feeder_id)
+            )
+            means_w = enumerate(rng.integers(10_000 * farms, 45_000 * farms, DAY).tolist(), day * DAY)
+            value = encode(
+                {
+                    (at, "import"): RecordedDraw(False, INTERVAL_S, w, 50_000 * farms, w // 9, w // 20, True)
+                    for at, w in means_w
+                }
+            )
+            yield Put(keys.draws(day) + hashlib.sha256(value).hexdigest()[:16], value)
+
+
+def _audited(entry: AuditEntry) -> Put:
+    return Put(f"{layout.CHANGES}{int(entry.time_s * 1e9):020}-{os.urandom(4).hex()}", encode(entry))
