@@ -15,7 +15,8 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
-from benchmarks.driver.replicas import age, deployed
+from benchmarks.driver.history import store_history
+from benchmarks.driver.machines import Machine
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.core.secagg.keepers import draw_keepers
@@ -37,7 +38,6 @@ from lowmere.runtime.files import raise_open_file_limit
 from lowmere.runtime.tables.cells import time_of
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.feeder_log import persist, read_evidence
-from tests.deployment.coop import store_of
 
 HISTORY_DAYS = 14
 WRITE_S = 0.05  # for each farm's folder, which names the epoch
@@ -159,10 +159,9 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
     ((server, config),) = stack.enter_context(cluster_folders(folder, keys, bootstrap, ["only"])).items()
     configs = write_farms(folder, fleet, keys, server, settings)
     watched = choose(fleet, configs, folder / "cache")
-    replica = deployed(config, folder / "replica.log")
+    replica = Machine.replica(server, config)
     stack.callback(replica.kill)
     replica.start()
-    await age(config, {fleet.feeders[0].feeder_id: given.farms})
     for index in range(CROWD_PROCESSES):
         share = list(configs.values())[index::CROWD_PROCESSES]
         crowd = multiprocessing.get_context("spawn").Process(target=run_crowd, args=[share], daemon=True)
@@ -170,8 +169,9 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
         stack.callback(crowd.kill)
     for farm in watched:
         await farm.start(stack, server.farm_port)
-    store = await stack.enter_async_context(store_of(config))
+    store = await stack.enter_async_context(replica.store())
     await persist(lambda _: put_tariff(store, tariff_days(fleet)))
+    await store_history(store, {fleet.feeders[0].feeder_id: given.farms}, time.time())
     while time.time() < settings.epoch_s - IDLE_S - 0.5:
         for farm in watched:
             farm.weigh_with_compiler()

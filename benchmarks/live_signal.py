@@ -22,7 +22,7 @@ import psutil
 
 from benchmarks.arguments import parser_for
 from benchmarks.driver.history import store_history
-from benchmarks.driver.replicas import deployed
+from benchmarks.driver.machines import Machine
 from benchmarks.signal_farms import Counts, run_farms
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import decode
@@ -68,7 +68,7 @@ class Coop:
         configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, "abc"))
         servers, self.replicas, self.stores = list(configs), {}, {}
         for server, config in configs.items():
-            self.replicas[server.name] = replica = deployed(config, config.with_name("log"))
+            self.replicas[server.name] = replica = Machine.replica(server, config)
             self._member = read_replica_config(config).member
             self.stores[server.name] = store = Client(
                 self._member.local_client_url, self._member.tls.client()

@@ -20,7 +20,9 @@ from statistics import median
 
 import psutil
 
-from benchmarks.driver.replicas import age
+from benchmarks.driver.history import store_history
+from benchmarks.driver.machines import REPLICA, Machine
+from lowmere.lab.cluster.ports import LOOPBACK
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw,export_kw"
 
@@ -40,17 +42,25 @@ class Coop:
         ]
         Path("feeders.csv").write_text("\n".join(["feeder_id,cap_kw", *caps, ""]))
         Path("sites.csv").write_text("\n".join([SITES, *sites, ""]))
-        places = [f"--replica=r{n}=127.0.0.1:{self.options.port + 100 * n}" for n in range(3)]
+        ports = [self.options.port + 100 * n for n in range(3)]
+        places = [f"--replica=r{n}={LOOPBACK}:{port}" for n, port in enumerate(ports)]
         self.run("init", "coop", *places, f"--round-s={round_s}").check_returncode()
         os.environ["LOWMERE_OPERATOR"] = str(Path("coop/operator.toml").resolve())
-        os.environ["XDG_STATE_HOME"] = str(Path("state").resolve())
         self.replicas = [
-            self.stack.enter_context(self.running("replica", f"coop/replicas/r{n}/replica.toml"))
-            for n in range(3)
+            Machine(
+                f"r{n}", Path(f"coop/replicas/r{n}"), [self.options.lowmere, *REPLICA[1:]], LOOPBACK, port
+            )
+            for n, port in enumerate(ports)
         ]
-        sizes = {f"f{feeder}": farms_each for feeder in range(feeders)}
-        asyncio.run(age(Path("coop/replicas/r0/replica.toml"), sizes))
+        for replica in self.replicas:
+            self.stack.callback(replica.kill)
+            replica.start()
+        asyncio.run(self._add_history({f"f{feeder}": farms_each for feeder in range(feeders)}))
         wait_for(lambda: self.run("status").stdout.startswith("Rounds are running"))
+
+    async def _add_history(self, sizes: dict[str, int]) -> None:
+        async with self.replicas[0].store() as store:
+            await store_history(store, sizes, time.time())
 
     def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.options.lowmere, *arguments], capture_output=True, text=True)
@@ -112,9 +122,10 @@ def large(coop: Coop) -> None:
 def idle(coop: Coop) -> None:
     def used() -> dict[str, tuple[float, float]]:
         found: dict[str, tuple[float, float]] = {}
-        for each in (process for replica in coop.replicas for process in (replica, *replica.children(True))):
+        for each in (process for replica in coop.replicas for process in replica.processes()):
             cpu_s, written = sum(each.cpu_times()[:2]), each.io_counters().write_bytes
-            kind = "etcd" if each.name() == "etcd" else "supervisors" if each in coop.replicas else "the rest"
+            is_supervisor = each.pid in (replica.process.pid for replica in coop.replicas)
+            kind = "etcd" if each.name() == "etcd" else "supervisors" if is_supervisor else "the rest"
             for name in kind, "total":
                 found[name] = found.get(name, (0, 0))[0] + cpu_s, found.get(name, (0, 0))[1] + written
         return found

@@ -13,13 +13,12 @@ import psutil
 from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
 from benchmarks.at_scale.records import Records
 from benchmarks.driver.history import store_history
-from benchmarks.driver.replicas import deployed, store_of
+from benchmarks.driver.machines import Machine
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.owner.round_config import with_noise_floor
 from lowmere.core.protocol.settings import Prices
 from lowmere.core.secagg.live.values import TICK_S
-from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.provision.folders import write_replica
 from lowmere.store import layout
@@ -39,26 +38,24 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         write_replica(config.parent, run.keys, bootstrap, server, run.plan.servers, server.listen_host)
         prices, sizes = tariff_days(fleet), {feeder.feeder_id: len(feeder.sites) for feeder in fleet.feeders}
         del fleet, bootstrap
-    replica = deployed(config, out / f"replica-{number}.log")
-    store, records = store_of(config, TICK_S), Records()
+    replica, records = Machine.replica(server, config, out), Records()
+    is_paused = 0 < number <= run.plan.paused
     replica.start()
-    watching = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
-    if is_paused := 0 < number <= run.plan.paused:
-        watching.append(_pause(run, replica))
-    if prices and number == 0:
-        watching.append(_fill_store(run, store, prices, sizes, records))
     try:
-        async with asyncio.TaskGroup() as group:
-            tasks = list(map(group.create_task, watching))
-            await _record_costs(replica, number, run.end_s, out)
-            for task in tasks:
-                task.cancel()
-        if not (is_paused and run.pause_s[1] == run.end_s):
-            await _record_rounds(run, store, records)
+        async with replica.store(TICK_S) as store:
+            work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
+            work += [_pause(run, replica)] if is_paused else []
+            work += [_fill_store(run, store, prices, sizes, records)] if prices and number == 0 else []
+            async with asyncio.TaskGroup() as group:
+                tasks = list(map(group.create_task, work))
+                await _record_costs(replica, number, run.end_s, out)
+                for task in tasks:
+                    task.cancel()
+            if not (is_paused and run.pause_s[1] == run.end_s):
+                await _record_rounds(run, store, records)
         records.write(out, f"replica-{number}-{os.getpid()}")
-    finally:
-        await store.close()
         await asyncio.sleep(SAMPLE_S)  # The others need a majority to read theirs.
+    finally:
         replica.kill()
 
 
@@ -70,26 +67,25 @@ async def _fill_store(
     records.add("filled", time.time())
 
 
-async def _pause(run: Run, replica: ReplicaProcess) -> None:
+async def _pause(run: Run, replica: Machine) -> None:
     for at_s, is_paused in zip(run.pause_s, (True, False), strict=True):
         if at_s < run.end_s:
             await asyncio.sleep(at_s - time.time())
             replica.pause(is_paused)
 
 
-async def _record_costs(replica: ReplicaProcess, number: int, until_s: float, out: Path) -> None:
+async def _record_costs(replica: Machine, number: int, until_s: float, out: Path) -> None:
     """A line for each sample: the CPU since the last one, and the proportional memory, by kind of process."""
     spent_s: dict[int, float] = {}
     while time.time() < until_s:
         await asyncio.sleep(min(SAMPLE_S - time.time() % SAMPLE_S, until_s - time.time()))
         at_s, cpu_s, memory = time.time(), Counter[str](), Counter[str]()
-        for pid in replica.group.pids():
+        for process in replica.processes():
             with contextlib.suppress(psutil.Error):
-                process = psutil.Process(pid)
                 total_s = sum(process.cpu_times()[:2])
-                cpu_s[process.name()] += total_s - spent_s.get(pid, 0.0)
+                cpu_s[process.name()] += total_s - spent_s.get(process.pid, 0.0)
                 memory[process.name()] += process.memory_full_info().pss
-                spent_s[pid] = total_s
+                spent_s[process.pid] = total_s
         with (out / f"costs-{number}.jsonl").open("a") as file:
             print(json.dumps({"replica": number, "at_s": at_s, "cpu_s": cpu_s, "memory": memory}), file=file)
 

@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
-from benchmarks.operations_check.deployment import ENGINEER, SHARE_KW, Deployment
+from benchmarks.driver.coop import ENGINEER
+from benchmarks.operations_check.deployment import SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.faults import Faults
 from benchmarks.operations_check.workload import RACED_FARMS, READS, Workload
@@ -46,10 +47,9 @@ class Run:
 
     async def _set_up(self) -> None:
         coop = self._coop
-        await coop.found()
-        await coop.settle()
+        await coop.found(3)
         await self._workload.prepare()
-        while not (rounds := (await coop.insist(ENGINEER, "rounds", f"GET {READS['rounds']}")).answer):
+        while not (rounds := (await coop.insist(ENGINEER, f"GET {READS['rounds']}", op="rounds")).answer):
             await asyncio.sleep(1)
         epoch_s = (
             datetime.fromisoformat(rounds[0]["start"]).timestamp() - (rounds[0]["round"] - 1) * coop.round_s
@@ -77,7 +77,7 @@ class Run:
 
     async def _back_up(self, after_s: float) -> Event:
         await asyncio.sleep(after_s)
-        while (call := await self._coop.insist(ENGINEER, "backup", "GET /backup")).status != 200:
+        while (call := await self._coop.insist(ENGINEER, "GET backup", op="backup")).status != 200:
             await asyncio.sleep(0.5)
         return call
 

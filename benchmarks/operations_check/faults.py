@@ -1,4 +1,4 @@
-"""The schedule of faults of replicas and farms, drawn from a seed. `ReplicaProcess` inflicts them."""
+"""The schedule of faults of replicas and farms, drawn from a seed."""
 
 import asyncio
 import itertools
@@ -11,6 +11,7 @@ from benchmarks.operations_check.farms import Farms
 from tests.operations_check.record import Event
 
 KINDS = ("kill", "pause", "wipe", "pause", "old-disk", "replace", "kill-all", "kill")
+DISKS = {"wipe": "empty", "old-disk": "old"}
 
 
 class Faults:
@@ -25,53 +26,46 @@ class Faults:
         while time.time() < until_s:
             await asyncio.sleep(self._random.uniform(0.5, 2) * self._coop.round_s)
             kind = next(self._kinds)
-            name = self._random.choice(sorted(self._coop.running))
+            name = self._random.choice(sorted(self._coop.replicas))
             start = time.time()
             await self._inject(kind, name, self._random.uniform(0.2, 1.5) * self._coop.round_s)
             await self._coop.settle()
             self._coop.record("fault", what=kind, replica=name, start=start)
 
     async def _inject(self, kind: str, name: str, for_s: float) -> None:
-        coop, replica = self._coop, self._coop.running[name]
+        coop, replica = self._coop, self._coop.replicas[name]
         if kind == "pause":
-            replica.pause()
-            await asyncio.sleep(for_s)
-            replica.pause(False)
+            with replica.frozen():
+                await asyncio.sleep(for_s)
             return
         if kind == "old-disk":
-            await asyncio.to_thread(coop.kill(name).copy_disk, 0)
-            coop.start(name)
+            await replica.power_off()
+            await replica.take_image()
+            replica.start()
             await coop.settle()
             await asyncio.sleep(coop.round_s)
-        names = list(coop.running) if kind == "kill-all" else [name]
-        for each in names:
-            coop.kill(each)
-        if kind == "wipe":
-            replica.wipe()
-        if kind == "old-disk":
-            replica.roll_back(0)
+        victims = list(coop.replicas.values()) if kind == "kill-all" else [replica]
+        await asyncio.gather(*(victim.power_off() for victim in victims))
+        await replica.change_disk(DISKS.get(kind, "kept"))
         await asyncio.sleep(for_s)
         if kind == "replace":
-            await self._change("replace", name, coop.placed(name))
-        for each in names:
-            coop.start(each)
+            await self._change("replace", name)
+            return
+        for victim in victims:
+            victim.start()
 
     async def grow(self) -> None:
         """From three replicas to five."""
         for name in "de":
-            place, start = self._coop.placed(name), time.time()
-            await self._coop.command("replicas", "add", place)
-            self._coop.start(name)
-            await self._change("add", name, place)
+            start = time.time()
+            await self._change("add", name)
             await self._coop.settle()
             self._coop.record("fault", what="add", replica=name, start=start)
 
-    async def _change(self, verb: str, name: str, place: str) -> None:
+    async def _change(self, verb: str, name: str) -> None:
         """It is refused until the old replica is seen to be silent, or the new one to be waiting."""
-        audit = ["replica", name]
         async with asyncio.timeout(120):
-            while (await self._coop.command("replicas", verb, place, op=verb, audit=audit)).status != 200:
-                await asyncio.sleep(0.5)
+            await self._coop.bring_in(verb, name, op=verb, audit=["replica", name])
 
     async def fail_farms(self, farms: Farms, folders: list[Path], stop: asyncio.Event) -> None:
         rng, round_s = self._farms_random, self._coop.round_s
@@ -85,17 +79,16 @@ class Faults:
 
     async def lose_every_disk(self, backup: Event) -> None:
         """And restore the backup, as the docs say to."""
-        coop, names, start = self._coop, list(self._coop.running), time.time()
-        for name in names:
-            coop.kill(name).wipe()
+        coop, replicas, start = self._coop, list(self._coop.replicas.values()), time.time()
+        for replica in replicas:
+            replica.kill()
+            replica.wipe()
         coop.recovery_epoch += 1
         coop.record("loss", taken=[backup.start, backup.t])
-        (file := coop.folder / "backup").write_bytes(backup.raw)
-        for name in names:
-            coop.start(name)
-        words = ("restore", file, "--yes", "--replica", coop.config_of(names[0]))
+        (file := coop.folder / "backup").write_bytes(backup.answer)
+        for replica in replicas:
+            replica.start()
         async with asyncio.timeout(180):
-            while (await coop.command(*words, op="rebuild")).status != 200:
-                await asyncio.sleep(0.5)
+            await coop.must("restore", file, "--yes", "--replica", replicas[0].config, "--json", op="rebuild")
         await coop.settle()
         coop.record("fault", what="lose-all", replica="", start=start)

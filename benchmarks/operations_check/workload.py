@@ -10,13 +10,15 @@ import math
 import random
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
+from benchmarks.driver.coop import ENGINEER
+from benchmarks.operations_check.deployment import BATTERY, SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
 from lowmere.cli.revoked_keys import known_replicas
 from lowmere.core.grid.site import DAY
@@ -29,16 +31,16 @@ from lowmere.runtime.clock import INTERVAL_S
 from tests.operations_check.farm_claims import PROMPT_S
 from tests.operations_check.record import FEEDER, UNKNOWN, Event
 
-AT = f"/feeders/{FEEDER}"
+AT = f"feeders/{FEEDER}"
 RACED_FARMS = 6  # whose shares are changed
 MARKED_INTERVALS = 8
 READS = {
-    "farms": f"/farms?feeder_id={FEEDER}",
+    "farms": f"farms?feeder_id={FEEDER}",
     "caps": f"{AT}/caps",
-    "tariff": "/tariff",
-    "operators": "/operators",
+    "tariff": "tariff",
+    "operators": "operators",
     "rounds": f"{AT}/rounds?limit=720",
-    "changes": "/changes?limit=100000",
+    "changes": "changes?limit=100000",
 }
 
 
@@ -66,13 +68,13 @@ class Workload:
         prices = [
             _price(i, 0.25 + 0.15 * math.sin(i * 2 * math.pi / DAY)) for i in range(now - DAY, now + 2 * DAY)
         ]
-        await coop.insist(ENGINEER, "load", "POST /tariff", prices, audit=["tariff"])
+        await coop.insist(ENGINEER, "POST tariff", prices, op="load", audit=["tariff"])
         await self._load_price(ENGINEER)
         await coop.insist(
             ENGINEER,
-            "feeder",
-            "POST /feeders",
+            "POST feeders",
             {"feeder_id": "south", "cap_kw": 99},
+            op="feeder",
             audit=["feeder", "south"],
         )
         tokens, gate = await self._invite(ENGINEER, coop.sites), asyncio.Semaphore(6)
@@ -97,7 +99,7 @@ class Workload:
 
     async def read_all(self, **fields: Any) -> None:
         for op, path in READS.items():
-            await self._coop.insist(ENGINEER, op, f"GET {path}", **fields)
+            await self._coop.insist(ENGINEER, f"GET {path}", op=op, **fields)
 
     async def lower_the_cap_past_a_temporary_one(self) -> None:
         usual_kw = self._coop.cap_kw
@@ -118,7 +120,7 @@ class Workload:
 
     async def resume(self, who: str) -> None:
         await self._coop.insist(
-            who, "resume", "POST /resume", {"feeder_id": FEEDER}, audit=["resume", FEEDER]
+            who, "POST resume", {"feeder_id": FEEDER}, op="resume", audit=["resume", FEEDER]
         )
 
     async def _rounds(self, count: float) -> None:
@@ -131,7 +133,7 @@ class Workload:
 
     async def _read(self, who: str, rng: random.Random) -> None:
         op = rng.choice(["farms", "farms", *READS])
-        await self._coop.call(who, op, f"GET {READS[op]}")
+        await self._coop.call(who, f"GET {READS[op]}", op=op)
         await self._rounds(0.04)
 
     async def _order(self, who: str, rng: random.Random) -> None:
@@ -146,14 +148,14 @@ class Workload:
 
     async def _give(self, who: str, order: str) -> None:
         audit = [order.replace("-", "_"), FEEDER]
-        await self._coop.insist(who, order, f"POST /{order}", {"feeder_id": FEEDER}, audit=audit)
+        await self._coop.insist(who, f"POST {order}", {"feeder_id": FEEDER}, op=order, audit=audit)
 
     async def _go_back(self, who: str, choose: Callable[[list[int]], int], pause: bool) -> None:
-        rounds = (await self._coop.insist(who, "rounds", f"GET {READS['rounds']}")).answer
+        rounds = (await self._coop.insist(who, f"GET {READS['rounds']}", op="rounds")).answer
         version = choose([each["version"] for each in rounds if each["version"]] or [0])
         body = {"version": version, "pause": pause}
         await self._coop.insist(
-            who, "go-back", f"POST {AT}/go-back", body, audit=["go_back", FEEDER, version]
+            who, f"POST {AT}/go-back", body, op="go-back", audit=["go_back", FEEDER, version]
         )
 
     async def _share(self, who: str, rng: random.Random) -> None:
@@ -164,22 +166,22 @@ class Workload:
             site = rng.choice(coop.sites[:RACED_FARMS])
             kw = round(SHARE_KW + rng.randrange(-15, 25) + mark, 3)
             fields = {"audit": ["farm_changed", site, kw], "sets": {f"share/{site}": kw}}
-            await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **fields)
+            await coop.call(who, f"POST farms/{site}", {"share_kw": kw}, op="share", **fields)
         await self._rounds(rng.uniform(0, 0.1))
 
     async def _set_cap(self, who: str, kw: float) -> None:
         fields = {"audit": ["nominal_cap", FEEDER, kw], "sets": {"cap": kw}}
-        await self._coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **fields)
+        await self._coop.call(who, f"POST {AT}/nominal-cap", {"cap_kw": kw}, op="set-cap", **fields)
 
     async def _add_cap(self, who: str, kw: float, start: str | None) -> None:
         fields = {"audit": ["cap", FEEDER, kw], "sets": {f"temporary/{float(kw)}": True}}
-        await self._coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **fields)
+        await self._coop.call(who, f"POST {AT}/caps", {"cap_kw": kw, "start": start}, op="add-cap", **fields)
 
     async def _cancel_caps(self, who: str) -> None:
-        for cap in (await self._coop.insist(who, "caps", f"GET {AT}/caps")).answer:
+        for cap in (await self._coop.insist(who, f"GET {AT}/caps", op="caps")).answer:
             kw = cap["cap_kw"]
             fields = {"audit": ["cap_cancelled", FEEDER, kw], "sets": {f"temporary/{kw}": None}}
-            await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **fields)
+            await self._coop.insist(who, f"DELETE {AT}/caps/{cap['id']}", op="cancel-cap", **fields)
 
     async def _plan(self, who: str, rng: random.Random) -> None:
         """Caps and prices, and sometimes a restore of the running cluster, which must lose neither cap."""
@@ -188,14 +190,19 @@ class Workload:
         later, backup = time_at(self._marked).isoformat(), None
         if card == "restore":
             await self._add_cap(who, kw - 1 / 8, later)
-            backup = await coop.insist(who, "backup", "GET /backup")
+            backup = await coop.insist(who, "GET backup", op="backup")
             await self._cancel_caps(who)
         await self._add_cap(who, kw, None if card == "now" else later)
         await self._load_price(who)
         await self._rounds(rng.uniform(2, 3))
         if backup and backup.status == 200:
             await coop.insist(
-                who, "restore", "POST /restore", backup.raw, audit=["restore"], taken=[backup.start, backup.t]
+                who,
+                "POST restore",
+                backup.answer,
+                op="restore",
+                audit=["restore"],
+                taken=[backup.start, backup.t],
             )
             await self._rounds(2)
         await self._cancel_caps(who)
@@ -207,24 +214,24 @@ class Workload:
         intervals = [*range(self._marked, self._marked + MARKED_INTERVALS), self._marked + DAY]
         body = [_price(interval, price) for interval in intervals]
         await self._coop.insist(
-            who, "load", "POST /tariff?allow_gaps=true", body, audit=["tariff"], sets={"price": price}
+            who, "POST tariff?allow_gaps=true", body, op="load", audit=["tariff"], sets={"price": price}
         )
 
     async def _login(self, who: str, rng: random.Random) -> None:
         coop, name, role = self._coop, f"guest-{next(self._numbers)}", rng.choice(["operator", "viewer"])
         has_token = await self._add_login(who, name, role)
         # This changes nothing, and is answered with 404 only after the login has passed.
-        probe = (name, "probe", "POST /pause", {"feeder_id": "nowhere"})
-        await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
+        probe = partial(coop.call, name, "POST pause", {"feeder_id": "nowhere"}, op="probe")
+        await asyncio.gather(*(probe() for _ in range(3 * has_token)))
         fields = {"audit": ["login_removed", name], "sets": {f"login/{name}": None}}
-        await coop.insist(who, "remove-login", f"DELETE /operators/{name}", **fields)
-        await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
+        await coop.insist(who, f"DELETE operators/{name}", op="remove-login", **fields)
+        await asyncio.gather(*(probe() for _ in range(3 * has_token)))
         await self._rounds(0.3)
 
     async def _add_login(self, who: str, name: str, role: str) -> bool:
         fields = {"audit": ["login", name], "sets": {f"login/{name}": role}}
         call = await self._coop.insist(
-            who, "add-login", "POST /operators", {"name": name, "role": role}, **fields
+            who, "POST operators", {"name": name, "role": role}, op="add-login", **fields
         )
         if call.status == 200:
             self._coop.tokens[name] = call.answer["token"]
@@ -246,7 +253,7 @@ class Workload:
         if ending == "revoke":
             token = (await self._invite(who, [site]))[site]
             await coop.insist(
-                who, "revoke", f"POST /farms/{site}/revoke", audit=["revocation", site], site=site
+                who, f"POST farms/{site}/revoke", op="revoke", audit=["revocation", site], site=site
             )
             await self._join(site, f"{site}-late", token, dead=True)
         elif ending == "rejoin":
@@ -259,11 +266,11 @@ class Workload:
         fields = {"audit": ["farm_added", f"{feeder}/{site}"], "site": site}
         sets = {f"share/{site}": 0} if feeder == FEEDER else {}
         await asyncio.sleep(0 if sets else 0.01)  # It is a race still, but the farm mostly has a life.
-        return await self._coop.call(who, "add-farm", "POST /farms", body, sets=sets, **fields)
+        return await self._coop.call(who, "POST farms", body, op="add-farm", sets=sets, **fields)
 
     async def _remove(self, who: str, site: str) -> None:
         fields = {"audit": ["farm_removed", site], "site": site, "sets": {f"share/{site}": None}}
-        await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **fields)
+        await self._coop.insist(who, f"DELETE farms/{site}", op="remove-farm", **fields)
 
     async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
         office, operator = self._coop.office, self._coop.operator()
@@ -271,7 +278,7 @@ class Workload:
         tokens, keys = inviter.invite(FEEDER, sites, 0.0, self._coop.round_s)
         body = to_builtins({"enrolment_key": inviter.public_key, "keys": keys, "life_s": 3600})
         audit = ["invitation", sites[0] if len(sites) == 1 else ""]
-        await self._coop.insist(who, "invite", f"POST {AT}/invitations", body, audit=audit)
+        await self._coop.insist(who, f"POST {AT}/invitations", body, op="invite", audit=audit)
         return tokens
 
     async def _race(self, site: str, label: str, token: str) -> None:

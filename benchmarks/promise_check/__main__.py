@@ -6,15 +6,16 @@ and 6 GB. It exits with 1 if a promise was broken, and with 2 if the run could n
 
 import argparse
 import asyncio
+import contextlib
 import os
 import subprocess
 import sys
 from pathlib import Path
 
 from benchmarks.arguments import parser_for
+from benchmarks.driver.network import become_the_router
 from benchmarks.promise_check.faults import EPISODES
 from benchmarks.promise_check.field import FIELD_FAULTS
-from benchmarks.promise_check.machines import become_the_router
 from benchmarks.promise_check.run import Run
 from lowmere.farm.compiling import fill_cache
 from lowmere.runtime.files import raise_open_file_limit
@@ -52,6 +53,11 @@ def parse() -> argparse.Namespace:
     return options
 
 
+async def _run(options: argparse.Namespace) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        await Run(options, stack).run()
+
+
 def main() -> int:
     options = parse()
     if options.isolated:
@@ -59,7 +65,7 @@ def main() -> int:
         become_the_router()
         raise_open_file_limit()
         fill_cache()
-        asyncio.run(Run(options).run())
+        asyncio.run(_run(options))
         return 0
     again = [*ISOLATED.split(), sys.executable, "-m", __package__, *sys.argv[1:], "--isolated"]
     if not options.recheck and subprocess.run(again, check=False).returncode:

@@ -14,7 +14,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 from zoneinfo import ZoneInfo
 
-from benchmarks.promise_check.coop import ENGINEER, PATIENCE_S, SOUTH, SOUTH_KW, Coop
+from benchmarks.driver.coop import ENGINEER
+from benchmarks.promise_check.coop import PATIENCE_S, SOUTH, SOUTH_KW, Coop
 from benchmarks.promise_check.reads import SHORT_READS, of_why
 from benchmarks.promise_check.site import devices_in
 from lowmere.core.grid.site import DAY

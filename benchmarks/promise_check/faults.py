@@ -9,10 +9,13 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 
+from benchmarks.driver.coop import ENGINEER
+from benchmarks.driver.machines import Machine, send
+from benchmarks.driver.network import dropping
 from benchmarks.promise_check.clients import Clients
-from benchmarks.promise_check.coop import ENGINEER, Coop
-from benchmarks.promise_check.machines import API_PORT, RELAY_PORT, Machine, dropping, send
+from benchmarks.promise_check.coop import Coop
 
+API_PORT, RELAY_PORT = 7403, 7404
 ROLES = "etcd", "api", "signer", "worker", "relay", "supervisor"
 DISKS = "kept", "empty", "old", "image"
 LONG_S = 45  # for a fault to be ridden out, and for what follows to be judged
@@ -58,7 +61,7 @@ class Faults:
                 return
             print(f"{time.time() - began_s:5.0f} s  {name}", flush=True)
             if self._rng.random() < 0.3:
-                await self._rng.choice(self.all).copy_disk()
+                await self._rng.choice(self.all).take_image()
             round_s = self._coop.round_s  # Strike while a round is being collected, checked or signed.
             phase_s = self._rng.choice([0, round_s / 4]) + 0.6 * self._rng.random()
             await asyncio.sleep((phase_s - time.time()) % round_s)
@@ -95,8 +98,8 @@ class Faults:
     async def down(self, machines: list[Machine], disk: str = "kept", how: str = "kill") -> AsyncIterator:
         async def end(machine: Machine) -> None:
             if how == "stop":
-                self._coop.record("stopped", node=machine.name, code=await machine.stop())
-            await (machine.kill() if how == "stop" else self._coop.kill(machine))
+                self._coop.record("stopped", node=machine.name, code=await machine.shut_down())
+            await (machine.power_off() if how == "stop" else self._coop.kill(machine))
             await machine.change_disk(disk)
 
         with noted(self._coop, f"{how} with {disk} disk", machines, "out", *["disk"] * (disk != "kept")):
@@ -191,7 +194,7 @@ class Faults:
             await asyncio.sleep(3)
             if how == "supervisor":  # Its children must have gone with it.
                 self._coop.record("processes", role="orphans", is_right=not victim.processes())
-                await victim.kill()
+                await victim.power_off()
                 victim.start()
         await self._expect_progress()
 
@@ -254,7 +257,7 @@ class Faults:
                 self.all, (API_PORT, RELAY_PORT), range(STRANGERS)
             ):
                 with contextlib.suppress(ConnectionError, TimeoutError):
-                    _, writer = await asyncio.wait_for(asyncio.open_connection(machine.ip, port), 0.2)
+                    _, writer = await asyncio.wait_for(asyncio.open_connection(machine.host, port), 0.2)
                     stack.callback(writer.close)
                     writer.write(self._rng.randbytes(4096 * (number % 2)))
             await self._expect_progress()
@@ -282,7 +285,7 @@ class Faults:
     async def put_back_a_clean_copy(self, how: str) -> None:
         """Such a disk says that it was stopped cleanly. The start after the copy may have reached nobody."""
         async with self.down([victim := self._victim()], how="stop"):
-            await victim.copy_disk()
+            await victim.take_image()
         if how == "alone":
             with self._cut([victim]):
                 await asyncio.sleep(12)
@@ -298,7 +301,7 @@ class Faults:
             with self._cut(behind):
                 await asyncio.sleep(4)
                 async with self.down([victim], how="stop"):
-                    await victim.copy_disk()
+                    await victim.take_image()
                 await self._expect_progress()
                 async with self.down([victim], "old", self._rng.choice(["kill", "stop"])):
                     later.enter_context(self._paused(ahead))
@@ -336,20 +339,15 @@ class Faults:
         await self._haunt(old)
 
     async def _bring_in(self, verb: str, name: str) -> None:
-        coop, new = self._coop, self._coop.new_replica(name)
-        await coop.must("replicas", verb, f"{name}={new.ip}")
-        coop.install(new)
-        if verb == "add":  # The first call only made its folder.
-            await coop.must("replicas", verb, f"{name}={new.ip}")
-        coop.replicas[name] = new
-        await coop.settle()
-        await new.copy_disk()
+        new = await self._coop.bring_in(verb, name)
+        await self._coop.settle()
+        await new.take_image()
 
     async def _haunt(self, old: Machine) -> None:
         """The machine of a replica that is no longer one comes back."""
-        await old.kill()
+        await old.power_off()
         old.start()
         for op in 4 * ["GET changes", "POST pause"]:
             await asyncio.sleep(1)
             await self._coop.call(ENGINEER, op, {} if "POST" in op else None, old, forbidden="REP-3")
-        await old.kill()
+        await old.power_off()

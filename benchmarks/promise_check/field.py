@@ -5,10 +5,12 @@ import contextlib
 import random
 from functools import partial
 
+from benchmarks.driver.coop import ENGINEER
+from benchmarks.driver.machines import Machine
+from benchmarks.driver.network import dropping
 from benchmarks.promise_check.clients import Clients
-from benchmarks.promise_check.coop import ENGINEER, Coop
+from benchmarks.promise_check.coop import Coop
 from benchmarks.promise_check.faults import noted
-from benchmarks.promise_check.machines import Machine, dropping
 from tests.promise_check.plant import BACKUP_KWH, DEMAND_KW, IMPORT_KW
 
 HIGH_DEMAND_KW = 55.0  # Under every cap, so that any excess is the batteries'.
@@ -95,7 +97,7 @@ class FieldFaults:
             await coop.join(farm.name, token := await coop.must("farms", "invite", farm.name))
             await coop.command("farm", "join", token, "--out", f"{farm.folder}-twin", forbidden="ENR-2")
             await asyncio.sleep(12)
-            await coop.farms[farm.name].copy_disk()
+            await coop.farms[farm.name].take_image()
 
     async def _blind_the_loop(self, farm: Machine, for_s: float) -> None:
         """The meters stop; or with none, only seven farms are left."""

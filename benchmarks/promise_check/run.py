@@ -1,16 +1,17 @@
 """A whole run: found a co-op, load it while its nodes fail, let it heal, and then end with a disaster."""
 
 import asyncio
+import contextlib
 import csv
-import json
 import random
 import time
 import traceback
 from argparse import Namespace
 from typing import Any
 
+from benchmarks.driver.coop import ENGINEER
 from benchmarks.promise_check.clients import Clients, Turn, repeat
-from benchmarks.promise_check.coop import ENGINEER, PATIENCE_S, SOUTH, Coop
+from benchmarks.promise_check.coop import PATIENCE_S, SOUTH, Coop
 from benchmarks.promise_check.faults import Faults, noted
 from benchmarks.promise_check.field import FieldFaults
 from benchmarks.promise_check.reads import READS, SHORT_READS
@@ -18,8 +19,8 @@ from lowmere.farm.status import ask
 
 
 class Run:
-    def __init__(self, options: Namespace) -> None:
-        self._options, self._coop = options, Coop(options.out, options.layout, options.round_s)
+    def __init__(self, options: Namespace, stack: contextlib.AsyncExitStack) -> None:
+        self._options, self._coop = options, Coop(options.out, options.layout, options.round_s, stack)
         self._clients = Clients(self._coop)
         self._faults = Faults(self._coop, self._clients, options.seed)
         self._faults.stops_when_ready = options.stop_when_ready
@@ -86,14 +87,14 @@ class Run:
         if made.code:
             coop.record("proof", start=made.start, rows=[])
             return
-        check, table = ["check-proof", path, "--key", json.loads(made.answer)["key"]], path.read_bytes()
+        check, table = ["check-proof", path, "--key", made.answer["key"]], path.read_bytes()
         rows = list(csv.DictReader(table.decode().splitlines()))
         coop.record("proof", start=made.start, rows=[] if (await coop.command(*check)).code else rows)
         path.write_bytes(table.replace(b"north", b"south", 1))
         await coop.command(*check, forbidden="MON-7")
 
     async def _misspell_a_config(self) -> None:
-        sound = self._faults.all[0].folder / "replica.toml"
+        sound = self._faults.all[0].config
         (path := sound.with_stem("misspelt")).write_text(f"wrokers = 1\n{sound.read_text()}")
         await self._coop.command("replica", path, bad_key="wrokers")
 
@@ -125,7 +126,7 @@ class Run:
 
     async def _lose_and_mend(self, how: str) -> None:
         replicas = self._faults.all
-        config = replicas[0].folder / "replica.toml"
+        config = replicas[0].config
         lost, words = {
             "restore": ([], ["restore", "last.backup"]),
             "recover": (replicas[len(replicas) // 2 :], ["recover", config]),
