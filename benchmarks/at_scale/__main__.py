@@ -30,7 +30,8 @@ from lowmere.runtime.files import raise_open_file_limit
 
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
 HISTORY_BYTES_PER_S = 8e6
-COLD_START_S, COLD_START_S_PER_FARM = 20.0, 0.001
+# A new cluster evens out its feeders after a minute, which must be over before costs are measured.
+COLD_START_S, COLD_START_S_PER_FARM = 50.0, 0.0007
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
 
@@ -63,6 +64,9 @@ def parse() -> argparse.Namespace:
     planning.add_argument("--silent", type=float, default=0.005, help="connected, but not answering checks")
     planning.add_argument(
         "--pause", type=int, default=0, help="so many replicas, from the second or only round's deadline"
+    )
+    planning.add_argument(
+        "--operator", action="store_true", help="change each feeder's limits every 5 minutes"
     )
     planning.add_argument("--uplink-mbit-s", type=float, help="the most that each farm sends")
     planning.add_argument("--seed", type=int, default=0, help="of the fleet and the faults")
@@ -109,6 +113,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
         paused=given.pause,
+        has_operator=given.operator,
     )
 
 

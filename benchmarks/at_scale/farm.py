@@ -13,11 +13,11 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.at_scale.plan import Run, feeder_id, short_digest
+from benchmarks.at_scale.plan import EMERGENCY_PART, Run, feeder_id, short_digest
 from benchmarks.at_scale.records import Records
 from benchmarks.at_scale.sums import no_noise
 from lowmere.client.connection import dialler
-from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.time import INTERVAL_S
@@ -48,8 +48,13 @@ class Traces(NamedTuple):
     solar_kw: np.ndarray
 
     def sample_kw(self, now_s: float) -> tuple[float, float]:
-        """The load less solar, which differs a little at each sample, and the solar. NaN in a meter's gap."""
+        """The load less solar, which differs a little at each sample, and the solar.
+
+        No meter fails during a run, since its farm's grant would lapse through no fault of the replicas'.
+        """
         column = int(now_s // INTERVAL_S) - self.first_interval
+        while math.isnan(self.demand_kw[column]):
+            column -= 1
         solar_kw = float(self.solar_kw[column])
         return float(self.demand_kw[column]) * random.uniform(0.99, 1.01) - solar_kw, solar_kw
 
@@ -73,7 +78,7 @@ class RecordedFarm(RoundClient):
         self._faulty_link = FaultyLink(config, dial, clock, plan.seed, lambda: None)
         super().__init__(config, clock, self._faulty_link.dial, self._note_saved, list_cache=list_cache)
         self._run, self._traces, self._records = run, traces, records
-        self._issued_s, self.news = -math.inf, _Callback(self._note_signal)
+        self._issued_s, self.news = -math.inf, _Callback(self._note_news)
         self.machine.live.seeded_noise = no_noise
         past = int(time.time() // INTERVAL_S) - traces.first_interval
         self.machine.battery.history.record(
@@ -104,11 +109,19 @@ class RecordedFarm(RoundClient):
             )
         return super().hear(message)
 
-    def _note_signal(self) -> None:
+    def _note_news(self) -> None:
+        """Record a new signal at once, and any new cap as soon as the machine has taken it."""
         uptime_s, now_s = self._clock.uptime_s(), time.time()
+        if self._traces.feeder == 0 and now_s >= self._run.emergency_s:
+            asyncio.get_running_loop().call_soon(self._note_cap)
         if (held := self.machine.battery.fresh_signal(uptime_s)) and held.issued_s != self._issued_s:
             self._issued_s = held.issued_s
             self._records.add("signals", self._traces.row, now_s, now_s + held.issued_s + LIFE_S - uptime_s)
+
+    def _note_cap(self) -> None:
+        outlook = self.machine.limits.outlook
+        if outlook and unpack(outlook.cap_kw).min() < EMERGENCY_PART * outlook.nominal_cap_kw + 1:
+            self._records.add("capped", self._traces.row, time.time())
 
     def _note_saved(self, outcome: Outcome) -> None:
         digest = short_digest(policy_sha256(outcome.policy))
@@ -137,7 +150,7 @@ class WholeFarm(RecordedFarm):
             round = run.settings.round_at(now_s)
             samples[round] += 1
             battery_kw[round] += power_kw
-            draw_kw[round] += power_kw + (0.0 if math.isnan(load_kw) else load_kw)
+            draw_kw[round] += power_kw + load_kw
         for round, count in samples.items():
             self._records.add(
                 "draws", self._traces.row, round, draw_kw[round] / count, battery_kw[round] / count
@@ -152,9 +165,8 @@ class LightFarm(RecordedFarm):
         self.machine.live.read_kw = self._read_kw
         self.machine.round._local_update, self.machine.round._bids_for = _fixed_update, _unplanned_bids
 
-    def _read_kw(self, _: float) -> tuple[float, float] | None:
-        load_kw, _ = self._traces.sample_kw(time.time())
-        return None if math.isnan(load_kw) else (load_kw, 0.0)
+    def _read_kw(self, _: float) -> tuple[float, float]:
+        return self._traces.sample_kw(time.time())[0], 0.0
 
 
 def _fixed_update(farm, policy, limit, outlook, stored_kwh, rng) -> LocalUpdate:

@@ -64,6 +64,7 @@ class Figures:
             "owned_s": min(owned["at_s"] - owned["began_s"], default=run.end_s - run.connect_s),
             **self._tick_costs(),
             "memory_kb": self.most_memory() / 1000 / plan.farms,
+            **(self._operators_waits() if plan.has_operator else {}),
             "sums": sums,
             "wrong_sums": wrong_sums,
             "wrong_outcomes": self.wrong_outcomes(),
@@ -164,6 +165,17 @@ class Figures:
             "all_tick_cpu_us": 1e6 * cpu_s.total() / ticks,
             "tick_bytes": tick_bytes,
             "month_mb": MONTH_S * (tick_bytes / TICK_S + other_bytes / run.plan.rounds / 3600) / 1e6,
+        }
+
+    def _operators_waits(self) -> dict[str, float | None]:
+        changes_s, statuses_s = (self.tables[name]["took_s"] for name in ("changes", "statuses"))
+        heard_s = self._by_farm(self.tables["capped"], "at_s", self.run.end_s)[self.feeder == 0]
+        return {
+            "change_p50_s": quantile(changes_s, 0.5),
+            "change_max_s": quantile(changes_s, 1),
+            "status_p50_s": quantile(statuses_s, 0.5),
+            "status_max_s": quantile(statuses_s, 1),
+            "emergency_cap_s": heard_s.max() - self.run.emergency_s,
         }
 
     def _by_farm(self, rows: Columns, column: str, missing: float) -> np.ndarray:

@@ -7,16 +7,19 @@ import msgspec
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.lab.fleet.faults import Chances, Faults, MeterErrors
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.provision.folders import Server
 from lowmere.provision.keys import CoopKeys
+from lowmere.store.credentials import Operator, new_operator
 
 CONGESTED_HOUR = 21  # Cheap power begins, so every battery wants to charge.
 SAMPLE_S = 10  # of the replicas' costs
 QUIET_S = 3 * SAMPLE_S  # before the first round, in which the cost of ticks is measured
+EMERGENCY_PART, EMERGENCY_S = 0.8, 22.0  # of the usual cap; and how long before the run's end it is ordered
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -33,9 +36,11 @@ class Plan(msgspec.Struct, frozen=True):
     history_days: int
     uplink_mbit_s: float | None = None  # of each farm
     paused: int = 0  # how many replicas stand still: see `Run.pause_s`
+    has_operator: bool = False
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")
+        (folder / "operator").write_bytes(encode(new_operator("operator", "operator")))
         (folder / "plan.json").write_bytes(msgspec.json.encode(self))
 
 
@@ -45,6 +50,7 @@ class Run:
     def __init__(self, folder: Path, start_s: float) -> None:
         self.plan = plan = msgspec.json.decode((folder / "plan.json").read_bytes(), type=Plan)
         self.keys = CoopKeys.load(folder / "keys")
+        self.operator, self.token = decode((folder / "operator").read_bytes(), tuple[Operator, str])
         timings = Timings.for_round(plan.round_s)
         self.settings = Settings(start_s, plan.round_s, timings=timings)
         self.faults = Faults(plan.seed, plan.chances, meter=MeterErrors(deaf=0.0))
@@ -53,6 +59,11 @@ class Run:
         # The last round is followed only until its latest feeder's check must have ended.
         last_s = timings.upload_window_s + timings.check_window_s
         self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
+
+    @property
+    def emergency_s(self) -> float:
+        """When an operator cuts the cap of the largest feeder, which is the first."""
+        return self.end_s - EMERGENCY_S
 
     @property
     def paused_round(self) -> int:

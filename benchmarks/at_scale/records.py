@@ -28,6 +28,9 @@ TABLES = {
     "traffic": "at_s farms bytes",  # so far, with headers, on the lines of so many farms
     "sums": "feeder measured_s stored_s kw",  # as the store showed them
     "rounds": "feeder round version digest counted checked due_s",  # likewise; version 0 was refused
+    "changes": "at_s took_s",  # an operator's
+    "statuses": "at_s took_s",  # likewise
+    "capped": "farm at_s",  # when it heard of the emergency cap
     "filled": "at_s",  # when the store had its prices and its history
     "owned": "began_s at_s",  # when a replica started, and when it first saw an owner for every feeder
 }

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.at_scale.operator import operate
 from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
 from benchmarks.at_scale.records import Records
 from benchmarks.driver.history import store_history
@@ -34,7 +35,7 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
     server, config, prices = run.plan.servers[number], data / f"replica-{number}" / "replica.toml", None
     if not config.exists():
         fleet = run.fleet()
-        bootstrap = Bootstrap(run.settings, tuple(map(with_noise_floor, fleet.feeders)))
+        bootstrap = Bootstrap(run.settings, tuple(map(with_noise_floor, fleet.feeders)), (run.operator,))
         write_replica(config.parent, run.keys, bootstrap, server, run.plan.servers, server.listen_host)
         prices, sizes = tariff_days(fleet), {feeder.feeder_id: len(feeder.sites) for feeder in fleet.feeders}
         del fleet, bootstrap
@@ -46,6 +47,8 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
             work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
             work += [_pause(run, replica)] if is_paused else []
             work += [_fill_store(run, store, prices, sizes, records)] if prices and number == 0 else []
+            if prices and number == 0 and run.plan.has_operator:
+                work.append(operate(run, replica, list(sizes.values()), records))
             async with asyncio.TaskGroup() as group:
                 tasks = list(map(group.create_task, work))
                 await _record_costs(replica, number, run.end_s, out)

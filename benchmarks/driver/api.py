@@ -44,5 +44,5 @@ class Api:
         except (aiohttp.ClientError, OSError) as error:
             return UNKNOWN, {"error": repr(error)}
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self._session.close()

@@ -65,7 +65,7 @@ class Coop:
         self._operator = tomllib.loads((self.office / "operator.toml").read_text())
         self.tokens[ENGINEER] = self._operator["token"]
         self._api = Api(self.office / "replicas.crt", self._patience.request)
-        self._stack.push_async_callback(self._api.close)
+        self._stack.push_async_callback(self._api.aclose)
         for replica in self.replicas.values():
             self._install(replica)
         await self.settle()

@@ -10,6 +10,7 @@ import hashlib
 import os
 from collections.abc import Iterator, Mapping
 from functools import partial
+from itertools import chain
 
 import numpy as np
 
@@ -34,7 +35,7 @@ def history_bytes(farms: int, feeders: int, days: int) -> int:
 
 
 async def store_history(
-    client: Client, sizes: Mapping[str, int], now_s: float, days: int = MONTH_DAYS
+    client: Client, sizes: Mapping[str, int], now_s: float, days: int = MONTH_DAYS, *, is_audited: bool = True
 ) -> None:
     """Store the days before today, once the cluster is founded. `sizes` has each feeder's count of farms."""
 
@@ -43,8 +44,9 @@ async def store_history(
 
     while not (await persist(partial(client.txn, (), [Get(layout.SETTINGS)], ()))).items[0]:
         await asyncio.sleep(0.1)
+    past = range(int(now_s // DAY_S) - days, int(now_s // DAY_S))
     batch, size = [], 0
-    for put in _history(sizes, range(int(now_s // DAY_S) - days, int(now_s // DAY_S))):
+    for put in chain(_rounds_and_draws(sizes, past), _audit_log(sizes, past) if is_audited and past else ()):
         batch.append(put)
         size += len(put.value)
         if len(batch) == MOST_PUTS or size > MOST_BYTES:
@@ -53,32 +55,31 @@ async def store_history(
     await write(batch)
 
 
-def _history(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
+def _rounds_and_draws(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
     rng = np.random.default_rng(0)
-    for number, (feeder_id, farms) in enumerate(sizes.items() if days else ()):
+    for feeder_id, farms in sizes.items():
         keys, earlier = layout.FeederKeys(feeder_id), layout.FeederKeys(f"earlier-{feeder_id}")
         for round in range(1, 24 * len(days) + 1):
             yield Put(earlier.evidence(round), os.urandom(EVIDENCE_BYTES + EVIDENCE_BYTES_PER_FARM * farms))
             yield Put(earlier.version(round), os.urandom(32))
+        for day in days:
+            means_w = enumerate(rng.integers(10_000 * farms, 45_000 * farms, DAY).tolist(), day * DAY)
+            draws = {
+                (at, "import"): RecordedDraw(False, INTERVAL_S, w, 50_000 * farms, w // 9, w // 20, True)
+                for at, w in means_w
+            }
+            yield Put(keys.draws(day) + hashlib.sha256(value := encode(draws)).hexdigest()[:16], value)
+
+
+def _audit_log(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
+    def stored(at_s: float, *fields) -> Put:
+        key = f"{layout.CHANGES}{int(at_s * 1e9):020}-{os.urandom(4).hex()}"
+        return Put(key, encode(AuditEntry(at_s, *fields)))
+
+    for number, (feeder_id, farms) in enumerate(sizes.items()):
         for farm in range(farms):
             site_id, joined_s = f"{feeder_id}-{farm}", days[0] * DAY_S + number + farm / farms
-            yield _audited(
-                AuditEntry(joined_s, f"farm {site_id}", f"{site_id} joined", AuditKind.JOIN, site_id)
-            )
+            yield stored(joined_s, f"farm {site_id}", f"{site_id} joined", AuditKind.JOIN, site_id)
         for day in days:
             what = f"capped {feeder_id} at {45 * farms} kW for the evening"
-            yield _audited(
-                AuditEntry((day + 0.5) * DAY_S + number, "operator", what, AuditKind.CAP, feeder_id)
-            )
-            means_w = enumerate(rng.integers(10_000 * farms, 45_000 * farms, DAY).tolist(), day * DAY)
-            value = encode(
-                {
-                    (at, "import"): RecordedDraw(False, INTERVAL_S, w, 50_000 * farms, w // 9, w // 20, True)
-                    for at, w in means_w
-                }
-            )
-            yield Put(keys.draws(day) + hashlib.sha256(value).hexdigest()[:16], value)
-
-
-def _audited(entry: AuditEntry) -> Put:
-    return Put(f"{layout.CHANGES}{int(entry.time_s * 1e9):020}-{os.urandom(4).hex()}", encode(entry))
+            yield stored((day + 0.5) * DAY_S + number, "operator", what, AuditKind.CAP, feeder_id)

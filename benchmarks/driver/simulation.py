@@ -18,5 +18,8 @@ class AgedSimulation(Simulation):
     ) -> LocalCluster:
         cluster = await super()._start_processes(stack, server, address)
         sizes = {feeder.feeder_id: len(feeder.sites) for feeder in self._fleet.feeders}
-        await store_history(cluster.replicas[0].client, sizes, self._bootstrap.settings.epoch_s)
+        # `lowmere verify` would take an audit log's entries for changes in this run, and judge less.
+        await store_history(
+            cluster.replicas[0].client, sizes, self._bootstrap.settings.epoch_s, is_audited=False
+        )
         return cluster
