@@ -190,5 +190,5 @@ def calls_are_answered(record: Record, values: Values) -> Cases:
     """No call is answered with an internal error, and with no fault about none is left in doubt"""
     for call in record["call"]:
         is_excused = any(each.start < call.t and call.start < each.t + LATE_S / 5 for each in record["fault"])
-        if hasattr(call, "url") and call.start > record.setup.t:
+        if hasattr(call, "via") and call.start > record.setup.t:
             yield call.status != 500 and (is_excused or 200 <= call.status < 500), call

@@ -16,7 +16,7 @@ def iso(seconds):
 
 
 def call(op, t, answer=None, status=200, who="ann", recovery_epoch=0, **facts):
-    common = {"kind": "call", "start": t - 0.1, "t": t, "url": "", "recovery_epoch": recovery_epoch}
+    common = {"kind": "call", "start": t - 0.1, "t": t, "via": "a", "recovery_epoch": recovery_epoch}
     return common | {"op": op, "who": who, "status": status, "answer": answer} | facts
 
 
