@@ -17,9 +17,7 @@ import time
 from pathlib import Path
 
 from benchmarks.arguments import parser_for
-from benchmarks.at_scale.figures import Figures
 from benchmarks.at_scale.hosts import run_farms
-from benchmarks.at_scale.plan import QUIET_S, SAMPLE_S, Plan, Run
 from benchmarks.at_scale.replica import run_replica
 from benchmarks.at_scale.report import print_report
 from benchmarks.driver.history import MONTH_DAYS, history_bytes
@@ -27,6 +25,8 @@ from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
 from lowmere.runtime.files import raise_open_file_limit
+from tests.scale_check.figures import Figures
+from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run
 
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
 HISTORY_BYTES_PER_S = 8e6

@@ -13,8 +13,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.at_scale.plan import EMERGENCY_PART, Run, feeder_id, short_digest
-from benchmarks.at_scale.records import Records
 from benchmarks.at_scale.sums import no_noise
 from lowmere.client.connection import dialler
 from lowmere.core.grid.arrays import pack, unpack
@@ -34,6 +32,8 @@ from lowmere.lab.run.scenario import farm_secret
 from lowmere.learning.update import LocalUpdate
 from lowmere.provision.folders import write_farm
 from lowmere.runtime.clock import WallClock
+from tests.scale_check.plan import EMERGENCY_PART, Run, feeder_id, short_digest
+from tests.scale_check.records import Records
 
 SAMPLE_S = 3.0  # of a whole controller's meter
 HEALTH = HealthReport(version("lowmere"), ())

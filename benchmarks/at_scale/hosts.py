@@ -15,14 +15,14 @@ import uvloop
 
 from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, WholeFarm
 from benchmarks.at_scale.lines import Lines
-from benchmarks.at_scale.plan import QUIET_S, Run, number_in
-from benchmarks.at_scale.records import Records
 from benchmarks.at_scale.sums import SumRecorder
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.logs import log_to_stderr
+from tests.scale_check.plan import QUIET_S, Run, number_in
+from tests.scale_check.records import Records
 
 WHOLE_COST = 10  # a whole controller's work, in light farms
 STALL_LOOK_S = 0.25

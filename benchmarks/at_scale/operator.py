@@ -8,12 +8,12 @@ from typing import Any
 
 import aiohttp
 
-from benchmarks.at_scale.plan import EMERGENCY_PART, QUIET_S, Run, feeder_id
-from benchmarks.at_scale.records import Records
 from benchmarks.driver.api import Api
 from benchmarks.driver.machines import Machine
 from lowmere.core.grid.time import INTERVAL_S, time_at
 from lowmere.lab.fleet.synthetic import SHARE_KW
+from tests.scale_check.plan import EMERGENCY_PART, QUIET_S, Run, feeder_id
+from tests.scale_check.records import Records
 
 LIMITS_EVERY_S = 300.0  # on each feeder
 STATUS_EVERY_S = 2.0  # as the operator's page asks

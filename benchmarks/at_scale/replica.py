@@ -11,8 +11,6 @@ from pathlib import Path
 import psutil
 
 from benchmarks.at_scale.operator import operate
-from benchmarks.at_scale.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
-from benchmarks.at_scale.records import Records
 from benchmarks.driver.history import store_history
 from benchmarks.driver.machines import Machine
 from lowmere.core.live.record import DrawRecord
@@ -26,6 +24,8 @@ from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client, StoreUnavailable, under
 from lowmere.store.feeder_log import persist, read_evidence
+from tests.scale_check.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
+from tests.scale_check.records import Records
 
 LAST_READ_S = 60.0  # A replica that was paused must first catch up.
 

@@ -4,10 +4,10 @@ import json
 
 import numpy as np
 
-from benchmarks.at_scale.figures import Figures, quantile
-from benchmarks.at_scale.plan import QUIET_S
-from benchmarks.at_scale.records import where
 from lowmere.core.secagg.live.values import TICK_S
+from tests.scale_check.figures import Figures, quantile
+from tests.scale_check.plan import QUIET_S
+from tests.scale_check.records import where
 
 
 def print_report(figures: Figures, as_json: bool) -> None:

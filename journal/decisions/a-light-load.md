@@ -1,6 +1,6 @@
 # A light load that tells the truth
 
-Date: 2027-01-10. Area: tests. Test: `tests/benchmarks/test_figures_at_scale.py`.
+Date: 2027-01-10. Area: tests. Test: `tests/scale_check/test_figures.py`.
 
 A whole controller trains and plans, so 100,000 of them needed a room of machines. No run checked a live sum, counted lapsed grants, or kept the outside copy.
 

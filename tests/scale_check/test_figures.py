@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from benchmarks.at_scale.figures import Figures
-from benchmarks.at_scale.plan import Plan, Run
-from benchmarks.at_scale.records import Records, read_records, where
 from lowmere.lab.fleet.faults import Chances
+from tests.scale_check.figures import Figures
+from tests.scale_check.plan import Plan, Run
+from tests.scale_check.records import Records, read_records, where
 
 FARMS, START_S = 20, 1000.0  # on two feeders of ten
 DUE_S = START_S + 60

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.at_scale.plan import QUIET_S, SAMPLE_S, Run
-from benchmarks.at_scale.records import Columns, read_records, where
-from benchmarks.at_scale.sums import check_sums
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.values import TICK_S
+from tests.scale_check.plan import QUIET_S, SAMPLE_S, Run
+from tests.scale_check.records import Columns, read_records, where
+from tests.scale_check.sums import check_sums
 
 CAUGHT_S = 30.0  # A fault catches the feeders whose deadlines come within this time.
 MONTH_S = 30 * 86400
