@@ -41,7 +41,7 @@ class Replica(ReplicaProcess):
     ) -> None:
         """With `keeps_copy`, it keeps the default outside copy, in a folder beside its own."""
         self.number, self.member = number, read_replica_config(config).member
-        command = _COMMAND_WORDS["supervisor"], address, number, config, *["copy"] * keeps_copy
+        command = _COMMAND_WORDS["supervisor"], address, number, config, "copy" * keeps_copy
         super().__init__(Path(self.member.data_dir), *command, log=logs / f"{self.member.name}.log")
         self.env["XDG_STATE_HOME"] = str(config.parent.with_name("state"))
         self._etcd_log = logs / f"{self.member.name}-etcd.log"
