@@ -25,12 +25,18 @@ class Etcd:
         self.items: dict[str, Item] = {}
         self._revision = 0
         self._watches: list[tuple[Get, Callable[[], None]]] = []
-        self._followers: list[tuple[Get, Callable[[list[Item], int], None]]] = []
+        self._followers: list[tuple[Get, Callable[[list[Item], int], None], asyncio.Event]] = []
         self._events: list[Item] = []  # of the transaction that is being applied
 
     def __getstate__(self) -> dict:
         """An image of the store has no watches."""
         return self.__dict__ | {"_watches": [], "_followers": []}
+
+    def roll_back(self, items: dict[str, Item]) -> None:
+        """etcd restarts on an old disk, which ends its watches."""
+        self.items = dict(items)
+        for _, _, ended in self._followers:
+            ended.set()
 
     def revision_of(self, key: str) -> int:
         return self.items[key].revision if key in self.items else 0
@@ -46,9 +52,10 @@ class Etcd:
         self._revision += (writes := any(not isinstance(each, Get) for each in operations))
         events = self._events = []
         result = TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
-        for span, on_events in list(self._followers) if writes else ():
+        for span, on_events, ended in list(self._followers) if writes else ():
             seen = [each for each in events if span.key <= each.key < (span.end or span.key + "\0")]
-            if seen or not events:  # Unlike etcd, the model gives a revision to a deletion of nothing.
+            # Unlike etcd, the model gives a revision to a deletion of nothing.
+            if (seen or not events) and not ended.is_set():
                 on_events(seen, self._revision)
         return result
 
@@ -72,10 +79,11 @@ class Etcd:
         """The model keeps no past, as if it were compacted at once."""
         if 0 < after_revision < self._revision:
             raise StoreUnavailable("etcd cancelled the watch")
-        self._followers.append(follower := (span, on_events))
+        self._followers.append(follower := (span, on_events, ended := asyncio.Event()))
         try:
             on_events([], self._revision)
-            await asyncio.Future()
+            await ended.wait()
+            raise StoreUnavailable("etcd ended the watch")
         finally:
             self._followers.remove(follower)
 

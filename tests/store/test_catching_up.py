@@ -403,7 +403,7 @@ async def test_changes_that_wait_together_share_one_write(tmp_path):
     store, looks = Member((await founded()).client), itertools.count()
 
     async def go_on_with_a_round(operations):
-        if Get(layout.SETTINGS) in operations:
+        if Get(layout.NOTICE) in operations:
             store.store.put(KEYS.tip, encode(Tip(round=1, number=next(looks))))
 
     store.before, outside = go_on_with_a_round, OutsideCopy(*with_copies(tmp_path), store, CLOCK)

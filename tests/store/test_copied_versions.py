@@ -23,7 +23,7 @@ from lowmere.replica.signer.signing import Signer
 from lowmere.replica.start_gate import catch_up
 from lowmere.store import copy_notes, layout
 from lowmere.store.audit import AuditEvent, change
-from lowmere.store.backup import read_store, read_store_again, unpack
+from lowmere.store.backup import read_store, unpack
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Delete, Put
 from lowmere.store.copy_notes import CopyNote
@@ -89,7 +89,6 @@ async def store(first) -> SlowStore:
 async def test_any_quorum_that_is_rolled_back_at_publication_has_the_version(
     tmp_path, monkeypatch, store, names, seed
 ):
-    monkeypatch.setattr(copy_notes, "LOOK_S", 0.001)
     store.chance.seed(seed)
     configs, image = with_copies(tmp_path, len(names)), copy.deepcopy(store)
     copies = [OutsideCopy(each, store, store.clock) for each in configs]
@@ -234,9 +233,9 @@ async def test_a_restart_while_a_vote_waits_restores_nothing(tmp_path, monkeypat
 
 
 @pytest.mark.parametrize("seed", range(5))
-async def test_a_read_that_goes_on_from_the_last_finds_what_a_whole_one_does(store, seed):
+async def test_a_copy_that_is_appended_to_holds_what_a_whole_read_finds(tmp_path, store, seed):
     chance, round, image = random.Random(seed), 0, dict(store.items)
-    known = await read_store(store)
+    outside = OutsideCopy(*with_copies(tmp_path), store, store.clock)
     for step in range(60):
         claim, value = KEYS.claim(chance.choice("xyz")), b"%d" % step
         match chance.randrange(10):
@@ -250,18 +249,18 @@ async def test_a_read_that_goes_on_from_the_last_finds_what_a_whole_one_does(sto
             case 3:
                 store.write(store.outcome(round + 500, version=0))
                 store.put(KEYS.tip, encode(Tip(round=round + 500, decided_round=round + 500)))
-                known = await read_store_again(store, known)
+                await outside.catch_up()
                 assert await withdraw_future_rounds(store, "feeder", 0, first_round=round + 1)
             case 4:
-                store.items = dict(image)
+                store.roll_back(image)
             case 5:
                 for day in step // 10, max(step // 10 - 1, 0):
                     await add_draws(store, "feeder", {(day * DAY + step, "import"): draw()}, ())
             case _:
                 store.decide(round := round + chance.randint(1, 2))
         if chance.random() < 0.7:
-            known = await read_store_again(store, known)
-            assert known == await read_store(store), step
+            await outside.catch_up()
+            assert unpack((tmp_path / "a").read_bytes()).values == await read_store(store), step
 
 
 async def test_a_change_or_a_round_is_copied_without_reading_the_history(tmp_path, store):

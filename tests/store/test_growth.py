@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from lowmere.core.protocol.codec import encode
-from lowmere.store import backup, layout, versions
+from lowmere.store import backup, layout, pages, versions
 from lowmere.store.client import Get, Put
 from lowmere.store.restore import plan
 from lowmere.store.versions import digests_in, pack_oldest
@@ -26,13 +26,13 @@ def publish(store: Etcd, numbers) -> dict[int, bytes]:
 async def packed(store: Etcd) -> dict[str, bytes]:
     while await pack_oldest(store, KEYS):
         pass
-    return await backup.read_span(store, ALL)
+    return await pages.read_span(store, ALL)
 
 
 @pytest.fixture
 def small_packs(monkeypatch):
     monkeypatch.setattr(versions, "PACK", 3)
-    monkeypatch.setattr(backup, "PAGE_KEYS", 2)
+    monkeypatch.setattr(pages, "PAGE_KEYS", 2)
 
 
 async def test_a_years_digests_take_no_more_than_a_key_a_day():
@@ -48,13 +48,13 @@ async def test_a_running_replica_packs_them(tmp_path, monkeypatch, small_packs):
     monkeypatch.setattr(versions, "PACK_EVERY_S", 0.01)
     async with serving(tmp_path, monkeypatch) as scene, asyncio.timeout(60):
         digests = publish(scene.store, range(1, 10))
-        while len(held := await backup.read_span(scene.store, ALL)) > 5:
+        while len(held := await pages.read_span(scene.store, ALL)) > 5:
             await asyncio.sleep(0.01)
     assert digests_in(held) == digests
 
 
 async def test_a_backup_lacks_none_wherever_they_are_packed_while_it_reads(small_packs):
-    for moment in range(5):
+    for moment in range(25):
         digests, count = publish(store := Etcd(), range(1, 10)), itertools.count()
 
         async def pack(_, store=store, count=count, moment=moment):
@@ -62,13 +62,13 @@ async def test_a_backup_lacks_none_wherever_they_are_packed_while_it_reads(small
                 await packed(store)
 
         (member := Member(store)).before = pack
-        assert digests_in(await backup.read_span(member, ALL, revision=1)) == digests
+        assert digests_in(await backup.read_store(member)) == digests
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
 async def test_a_restore_adds_what_a_packed_store_lacks(small_packs, is_packed):
     digests = publish(earlier := Etcd(), range(1, 10))
-    saved = await (packed(earlier) if is_packed else backup.read_span(earlier, ALL))
+    saved = await (packed(earlier) if is_packed else pages.read_span(earlier, ALL))
     digests |= publish(store := Etcd(), [1, 3, *range(10, 20)])
     store.apply((), plan(await packed(store) | {layout.SETTINGS: encode(0)}, saved), ())
     assert digests_in(await packed(store)) == digests

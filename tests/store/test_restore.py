@@ -19,8 +19,7 @@ from lowmere.replica.api.routes import Conflict, RequestContext
 from lowmere.replica.ownership import heartbeat
 from lowmere.replica.ownership.heartbeat import Heartbeat
 from lowmere.replica.ownership.placement import WorkerId
-from lowmere.store import audit, layout
-from lowmere.store import backup as backing_up
+from lowmere.store import audit, layout, pages
 from lowmere.store import restore as restoring
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store
@@ -63,6 +62,9 @@ class Meddled(Client):
         await self._after()
         return result
 
+    async def watch_events(self, *request):
+        await self._real.watch_events(*request)
+
 
 @pytest.fixture
 async def client(tmp_path):
@@ -98,14 +100,17 @@ async def gap_of(client: Client) -> RecoveryMarker:
 async def test_a_backup_is_of_one_moment(client, heads, monkeypatch):
     await fill(client, heads[1])
     await client.txn((), [Put(KEYS.version(number), b"old") for number in range(2, 6)])
-    before, numbers = await read_store(client), itertools.count(6)
+    moments, numbers = [await read_store(client)], itertools.count(6)
 
     async def go_on() -> None:
-        await change(client, "someone", AuditEvent("more"), [], [Put(KEYS.version(next(numbers)), b"new")])
-        await client.txn((), [Put(KEYS.head, heads[2])])
+        """It writes behind the reader and ahead of it, and deletes what may or may not have been read."""
+        number = next(numbers)
+        writes = [Put(key, b"%d" % number) for key in (KEYS.caps, KEYS.roster, KEYS.version(number))]
+        await change(client, "someone", AuditEvent("more"), [], [*writes, Delete(KEYS.version(number - 5))])
+        moments.append(await read_store(client))
 
-    monkeypatch.setattr(backing_up, "PAGE_KEYS", 2)
-    assert await read_store(Meddled(client, go_on)) == before
+    monkeypatch.setattr(pages, "PAGE_KEYS", 2)
+    assert await read_store(Meddled(client, go_on)) in moments[1:]
 
 
 @pytest.mark.parametrize("is_founded", [False, True])

@@ -144,9 +144,11 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
 
 def _is_a_backup(file: Path) -> bool:
     """Whether it is a regular file that begins as a backup does, or is empty."""
+    from lowmere.store import record_log
     from lowmere.store.backup import MAGIC
 
     if not file.is_file():
         return False
     with file.open("rb") as old:
-        return MAGIC.startswith(old.read(len(MAGIC)))
+        start = old.read(len(record_log.MAGIC))
+    return MAGIC.startswith(start[: len(MAGIC)]) or start == record_log.MAGIC

@@ -3,6 +3,9 @@
 The replica confirms a change only once the copy holds it. That makes the copy a witness too: a store that
 lacks something in it has been rolled back, which a quorum of old disks has no other way to tell.
 See start_gate.py.
+
+Each batch of changes is appended to the file. It is written whole only when the store may have become another
+one, or the file has; it is then first compared with the store.
 """
 
 import asyncio
@@ -10,43 +13,37 @@ import contextlib
 import logging
 import os
 import time
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import Unavailable
 from lowmere.replica.config import ReplicaConfig
-from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.runtime.clock import Clock
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import Backup, read_file, read_store, read_store_again, remove_drafts, save, unpack
-from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, under
-from lowmere.store.copy_notes import CopyNote, read_coming_votes, until_copied
-from lowmere.store.divergence import keep_if_it_has_more
+from lowmere.store.backup import Appended, Backup, check_values, read_file, unpack
+from lowmere.store.client import Client, Put, StoreUnavailable
+from lowmere.store.copy_notes import FRESH_S, CopyNote, until_copied
+from lowmere.store.divergence import keep_if_it_has_more, may_lose
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.follower import Batch, StoreFollower
 from lowmere.store.ordered_writes import OrderedWriter
-from lowmere.store.recovery_marker import marker_in
+from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
+from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
 
-FOLLOW_S = 5.0  # between looks for draws and open rounds. A change or an outcome is copied at once.
+FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
-DRAWS_S = 30.0  # after the end of a quarter-hour, by when its draws are stored
-
-
-class _Read(NamedTuple):
-    """What a read of the store found, from which the next goes on."""
-
-    values: dict[str, bytes]
-    gap: list[Item]  # the mark of the last restore or recovery
-    interval: int  # in which it was last read whole
+FOLD_BYTES = 2**20  # The changes are folded into the backup once they outgrow it, and this.
 
 
 class OutsideCopy:
@@ -57,11 +54,11 @@ class OutsideCopy:
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
         self._writing = asyncio.Lock()
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
-        self._holds = 0  # the revision of the file's last change, round entry or vote
-        self._has_draws = asyncio.Event()  # that the file may lack
-        self._last_read: _Read | None = None
-        self._written: dict[tuple[int, ...], Backup] = {}  # the last file, by `_identity`
+        self._store: StoreFollower | None = None
+        self._log: RecordLog | None = None  # None unless the file holds just the follower's values
+        self._since_fold: list[bytes] | None = None  # what was appended since the present fold began
         self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
+        self._noted = CopyNote(0.0)
 
     async def before_confirming(self) -> None:
         """Waits until a change that was just stored is copied. Raises Unavailable, unless ours is a spare."""
@@ -92,103 +89,120 @@ class OutsideCopy:
 
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            for prefix in layout.NOTICE, layout.COMING_VOTES:
-                tasks.create_task(self._watch(prefix, self._has_news))
-            tasks.create_task(self._watch(layout.DRAWS, self._has_draws))
-            tasks.create_task(self._read_whole_each_interval())
-            told = ""
-            while True:
-                self._has_news.clear()
-                try:
-                    await self.catch_up()
-                    told = ""
-                except Unavailable as error:
-                    if told != (told := str(error)):
-                        log.error("%s", error)
-                    self._holds = 0  # so that the next write ends the failure
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_folded())
+                await self._keep_up()
+        finally:
+            if self._store:
+                self._store.close()
+
+    async def _keep_up(self) -> None:
+        told = ""
+        while True:
+            self._has_news.clear()
+            try:
+                await self.catch_up()
+                told = ""
+            except Unavailable as error:
+                if told != (told := str(error)):
+                    log.error("%s", error)
+                with contextlib.suppress(StoreUnavailable):
                     await self._note(CopyNote(time.time(), failure=told))
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_news.wait(), FOLLOW_S)
-
-    async def _watch(self, prefix: str, written: asyncio.Event) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailable):
-                await self._client.watch(under(prefix), written.set)
-            await asyncio.sleep(RETRY_S)
-
-    async def _read_whole_each_interval(self) -> None:
-        """That drops what has expired. It can take seconds, so changes and outcomes are copied meanwhile."""
-        while True:
-            await asyncio.sleep(FOLLOW_S)
-            if (last := self._last_read) and last.interval != (interval := self._interval()):
-                try:
-                    whole = _Read(await read_store(self._client), last.gap, interval)
-                except Exception:  # The next write reads it whole, and tells of any failure.
-                    whole = None
-                async with self._writing:
-                    self._last_read, self._holds = whole, 0
-                self._has_news.set()
-
-    def _interval(self) -> int:
-        return int((self._clock.now_s() - DRAWS_S) // INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(FOLLOW_S):
+                    await self._has_news.wait()
 
     async def _note(self, note: CopyNote) -> None:
-        try:
-            await self._notes.txn((), [Put(layout.COPIES + self._config.member.name, encode(note))])
-        except StoreUnavailable:
-            self._holds = 0  # so that it is noted again, since an outcome may be waiting
+        self._noted = CopyNote(0.0)  # If this fails it is noted again, since an outcome may be waiting.
+        await self._notes.txn((), [Put(layout.COPIES + self._config.member.name, encode(note))])
+        self._noted = note
 
     async def _write_if_behind(self) -> None:
         async with self._writing:
             self._next_write = None
-            gap, settings, *latest = await self._client.read(
-                Get(layout.GAP),
-                Get(layout.SETTINGS),
-                Get(layout.NOTICE),
-                under(layout.TIPS),
-                under(layout.VOTES),
-                under(layout.COMING_VOTES),
-            )
-            revision = max((item.revision for items in (settings, *latest) for item in items), default=0)
-            if not settings or marker_in(gap).is_restoring:
+            if not (store := self._store) or store.has_ended:
+                store = self._store = StoreFollower(self._client, True, self._has_news.set)
+                self._log = None
+            gap, batch = store.gap, await store.advance()
+            written, self._log = self._log, None
+            if layout.SETTINGS not in store.values or _is_restoring(store.gap):
                 return
-            if revision == self._holds and not self._has_draws.is_set():
-                await asyncio.to_thread(self._path.stat)  # Its storage may have gone.
-                return
-            self._holds = 0
-            self._has_draws.clear()
-            coming = await read_coming_votes(self._client)
-            if (last := self._last_read) and last.gap == gap:
-                read = last._replace(values=await read_store_again(self._client, last.values))
+            if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch):
+                self._log = written
             else:
-                interval = self._interval()
-                read = _Read(await read_store(self._client), gap, interval)
-            if [gap] != await self._client.read(Get(layout.GAP)):
-                raise StoreUnavailable("a restore has begun")
-            backup = Backup(self._config.member.cluster_id, self._clock.now_s(), read.values | coming)
-            self._last_read = read
-            await asyncio.to_thread(self._replace, backup)
-            self._holds = revision
-            await self._note(CopyNote(time.time(), revision))
+                self._log = await asyncio.to_thread(self._replace, self._backup_of(store))
+            noted = self._noted
+            is_stale = noted.failure or abs(time.time() - noted.time_s) > FRESH_S / 2
+            if is_stale or self._log is not written or noted.revision < store.awaited_revision:
+                with contextlib.suppress(StoreUnavailable):
+                    await self._note(CopyNote(time.time(), store.revision))
 
-    def _replace(self, backup: Backup) -> None:
+    def _backup_of(self, store: StoreFollower) -> Backup:
+        return Backup(self._config.member.cluster_id, self._clock.now_s(), dict(store.values))
+
+    def _append(self, written: RecordLog, batch: Batch) -> bool:
+        """Returns False if the file must be compared with the store first."""
+        check_values(batch.changes)
+        if may_lose(batch) or not written.is_intact():
+            return False
+        if batch.changes:
+            try:
+                written.append(record := encode(Appended(self._clock.now_s(), batch.changes)))
+            except Replaced:
+                return False
+            if self._since_fold is not None:
+                self._since_fold.append(record)
+        return True
+
+    def _replace(self, backup: Backup) -> RecordLog:
         """A file with anything that the store lacks is kept under another name."""
         member = self._config.member
+        check_values(backup.values)
         is_lost = is_spare(self._config) and _make_folder_for(self._path) and not self._path.exists()
-        if not is_lost and (kept := keep_if_it_has_more(self._path, self._read_file, backup)):
+        if not is_lost and (
+            kept := keep_if_it_has_more(self._path, partial(read_copy, self._config), backup)
+        ):
             log.error("%s", kept)
-        if not self._written:
-            remove_drafts(self._path)
-        save(self._path, backup)
-        self._written = {identity: backup} if (identity := _identity(self._path)) else {}
+        remove_drafts(self._path)  # A fold that is under way has been overtaken.
+        (written := RecordLog(self._path, encode(backup))).put_in_place()
         marks = [_second_mark(member)] if _make_folder_for(_second_mark(member)) else []
         for mark in (*marks, MemberDisk(member).outside_copy_mark):
             if not _is_marked(mark, self._path):
                 write_atomically(mark, bytes(self._path.absolute()))
+        return written
 
-    def _read_file(self) -> Backup | None:
-        return self._written.get(_identity(self._path)) or read_copy(self._config)
+    async def _keep_folded(self) -> None:
+        while True:
+            await asyncio.sleep(FOLLOW_S)
+            if self._log and self._log.size > self._log.first_size + max(self._log.first_size, FOLD_BYTES):
+                try:
+                    await self._fold()
+                except OSError as error:
+                    log.warning("can't shorten %s: %s", self._path, error.strerror or error)
+                    await asyncio.sleep(FRESH_S / 2)
+                finally:
+                    self._since_fold = None
+
+    async def _fold(self) -> None:
+        """Replaces the file with a shorter one. Changes are appended to the old one while that is written."""
+        async with self._writing:
+            if not (self._store and (written := self._log)):
+                return
+            backup, since = self._backup_of(self._store), list[bytes]()
+            self._since_fold = since
+        draft = await asyncio.to_thread(lambda: RecordLog(self._path, encode(backup)))
+        async with self._writing:
+            if self._log is written and await asyncio.to_thread(written.is_intact):
+                self._log = None
+                await asyncio.to_thread(draft.put_in_place, since)
+                self._log = draft
+                return
+        await asyncio.to_thread(draft.discard)
+
+
+def _is_restoring(gap: bytes) -> bool:
+    return bool(gap) and decode(gap, RecoveryMarker).is_restoring
 
 
 def is_spare(config: ReplicaConfig) -> bool:
@@ -261,15 +275,6 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
         return None
     check_cluster(backup := unpack(data), config.member.cluster_id)
     return backup
-
-
-def _identity(path: Path) -> tuple[int, ...]:
-    """What changes when a file is written or replaced; empty if there is none."""
-    try:
-        found = path.stat()
-    except FileNotFoundError:
-        return ()
-    return found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns
 
 
 def _must_exist(config: ReplicaConfig, path: Path) -> bool:

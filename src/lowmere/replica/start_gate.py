@@ -27,14 +27,15 @@ from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
 from lowmere.store.audit import AuditKind
-from lowmere.store.backup import DEADLINE_S, Backup, read_store
+from lowmere.store.backup import Backup
 from lowmere.store.client import Client, Get, StoreUnavailable
-from lowmere.store.copy_notes import read_coming_votes
 from lowmere.store.divergence import changes_only_in, entries_only_in, has_lost, is_behind, may_repeat_a_round
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.follower import StoreFollower
+from lowmere.store.pages import DEADLINE_S
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.restore import restore
 
@@ -123,8 +124,9 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     if not (copy := await _read_unless_it_hangs(config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
-    coming = await read_coming_votes(client)  # The store has not lost those.
-    live, saved = await read_store(client) | coming, copy.values
+    with contextlib.closing(StoreFollower(client, with_coming_votes=True)) as store:  # It has not lost those.
+        await store.advance()
+    live, saved = store.values, copy.values
     if gap.caught_up_by != name:
         # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
         restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
@@ -132,7 +134,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
         copied_s = min(copy.taken_s, max((each.time_s for each in entries_only_in(saved, live)), default=0))
         if any(not (each.target or each.time_s < copied_s) for each in restores):
             return
-        if changes_only_in(live, saved) and not is_behind(live, saved):
+        is_begun = layout.SETTINGS in live or gap.is_restoring  # A restore puts the settings back last.
+        if is_begun and changes_only_in(live, saved) and not changes_only_in(saved, live):
             return  # The store is the later one. Rounds that it lacks may have been withdrawn.
         if not (has_lost(live, saved) or may_repeat_a_round(live, saved, gap.first_round)):
             return

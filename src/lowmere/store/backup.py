@@ -1,16 +1,16 @@
 """A backup: the store as of one revision, in one checksummed file.
 
-Every key is copied unless it is listed here, so a new kind of key is backed up without anyone's care.
+An outside copy is a backup too: a `record_log` of one, and then of each batch of changes to it.
 """
 
 import asyncio
 import contextlib
-import glob
 import hashlib
 import os
-import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from urllib.parse import unquote
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,29 +20,18 @@ from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Settings
 from lowmere.errors import UserError
-from lowmere.runtime.files import sync_folder
-from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, under
+from lowmere.store import layout, record_log
+from lowmere.store.client import Client, Item
 from lowmere.store.feeder_log import last_outcome
+from lowmere.store.follower import WORKING, Changes, StoreFollower, apply
 from lowmere.store.votes import has_a_majority, votes_in
 
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
 MAX_UPLOAD_BYTES = 2 * 2**30  # of a backup that is restored through the API
-# These describe the running processes, and would mislead any others.
-WORKING = (
-    layout.NOTES,
-    *(layout.ROOT + name for name in ("digest/", "gap", "log/", "members/", "notice", "owners/", "workers/")),
-    *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),
-    layout.ROOT + "openadr/",
-    layout.FETCH_ERRORS,
-)
-# These are many, and written only once. So they can be read a page at a time, long after the rest, and
-# still as they were then; etcd itself forgets a revision within 30 s.
+# A restore only adds to these.
 HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.CHANGES)
-# Evidence names every farm: this is all of it for 900, two days for 100,000.
-EVIDENCE_FARM_ROUNDS = 5_000_000
-PAGE_KEYS = 20_000
-DEADLINE_S = 30.0
+_ENDINGS = layout.HEADS, layout.VOTES
+_PAST = layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS
 AGAIN_S = 0.25  # before it is read again, for signatures that were on their way
 
 
@@ -67,6 +56,13 @@ class Backup(Struct, frozen=True):
         return replace(self, values=self.values | moved)
 
 
+class Appended(Struct, frozen=True):
+    """One batch of changes in an outside copy."""
+
+    taken_s: float
+    changes: Changes
+
+
 def pack(backup: Backup) -> bytes:
     """A backup as the bytes of its file."""
     body = encode(backup)
@@ -75,24 +71,15 @@ def pack(backup: Backup) -> bytes:
 
 def save(file: Path, backup: Backup) -> None:
     """Writes a file that only its owner can read. A crash leaves the earlier backup or the new one."""
-    file = file.resolve()
-    with tempfile.TemporaryDirectory(prefix=f".{file.name}.", dir=file.parent) as folder:
-        descriptor, draft = tempfile.mkstemp(dir=folder)
-        with os.fdopen(descriptor, "wb") as opened:
+    draft = record_log.new_draft(file)
+    try:
+        with draft.open("wb") as opened:
             opened.write(pack(backup))
             opened.flush()
-            os.fsync(descriptor)
-        Path(draft).replace(file)
-    sync_folder(file.parent)
-
-
-def remove_drafts(file: Path) -> None:
-    """Deletes what crashes in `save` have left. Nobody else may be saving that file."""
-    file = file.resolve()
-    for draft in file.parent.glob(f".{glob.escape(file.name)}.????????/tmp????????"):
-        with contextlib.suppress(OSError):
-            draft.unlink()
-            draft.parent.rmdir()
+            os.fsync(opened.fileno())
+        record_log.put_in_place(draft, file)
+    finally:
+        record_log.discard(draft)
 
 
 def read_file(file: Path) -> bytes:
@@ -105,8 +92,9 @@ def read_file(file: Path) -> bytes:
         if (start := opened.read(128)).startswith(MAGIC) and b"cluster_id" not in start:
             raise UserError("the backup is damaged or cut short: it names no cluster")
         opened.seek(0)
-        _check_head(opened.read(len(MAGIC) + 32), lambda: hashlib.file_digest(opened, "sha256").digest())
-        opened.seek(0)
+        if not start.startswith(record_log.MAGIC):
+            _check_head(opened.read(len(MAGIC) + 32), lambda: hashlib.file_digest(opened, "sha256").digest())
+            opened.seek(0)
         return opened.read()
 
 
@@ -119,20 +107,38 @@ def _check_head(head: bytes, digest_of_rest: Callable[[], bytes]) -> None:
 
 def unpack(data: bytes) -> Backup:
     """The backup in a file's bytes. Raises UserError if it is damaged, or is no backup."""
-    head, body = data[: len(MAGIC) + 32], data[len(MAGIC) + 32 :]
-    _check_head(head, lambda: hashlib.sha256(body).digest())
     try:
-        backup = decode(body, Backup)
-        decode(backup.values.get(layout.SETTINGS, b""), Settings)
-        decode(backup.values.get(layout.FEEDERS, b""), dict[str, int])
-        for key, value in backup.values.items():
-            if not key.startswith(layout.ROOT) or key.startswith(WORKING):
-                raise Malformed(f"it holds the key {key[:100]}")
-            if key.startswith(layout.HEADS):
-                last_outcome(value)
+        backup = _replayed(data) if data.startswith(record_log.MAGIC) else _checked(data)
+        check_values(dict.fromkeys((layout.SETTINGS, layout.FEEDERS), b"") | backup.values)
     except Malformed as error:
         raise UserError(f"the backup can't be read: {error}") from None
     return backup
+
+
+def _checked(data: bytes) -> Backup:
+    head, body = data[: len(MAGIC) + 32], data[len(MAGIC) + 32 :]
+    _check_head(head, lambda: hashlib.sha256(body).digest())
+    return decode(body, Backup)
+
+
+def _replayed(data: bytes) -> Backup:
+    first, *later = record_log.records_in(data)
+    backup = decode(bytes(first), Backup)
+    for batch in (decode(bytes(each), Appended) for each in later):
+        apply(batch.changes, backup.values)
+        backup = replace(backup, taken_s=batch.taken_s)
+    return replace(backup, values=dict(sorted(backup.values.items())))
+
+
+def check_values(values: Mapping[str, bytes | None]) -> None:
+    """Raises Malformed if a backup with these values, or without those that are None, can't be restored."""
+    for key, value in values.items():
+        if not key.startswith(layout.ROOT) or key.startswith(WORKING):
+            raise Malformed(f"it holds the key {key[:100]}")
+        if key in (layout.SETTINGS, layout.FEEDERS):
+            decode(value or b"", Settings if key == layout.SETTINGS else dict[str, int])
+        elif key.startswith(layout.HEADS) and value is not None:
+            last_outcome(value)
 
 
 async def read_store(client: Client, votes_wait_s: float = 0.0) -> dict[str, bytes]:
@@ -141,80 +147,20 @@ async def read_store(client: Client, votes_wait_s: float = 0.0) -> dict[str, byt
     For `votes_wait_s` it looks for a revision at which every version is signed, since a restore can't tell
     what became of one that was not.
     """
-    for waits_left in reversed(range(1 + int(votes_wait_s / AGAIN_S))):
-        present = await client.txn((), _all_but([*WORKING, *HISTORY]), deadline_s=DEADLINE_S)
-        values = {item.key: item.value for items in present.items for item in items}
-        if not (waits_left and any(awaiting_votes(values))):
-            break
-        await asyncio.sleep(AGAIN_S)
-    for span in (under(layout.CHANGES), under(layout.UNSIGNED), *_feeders_history(values)):
-        values |= await read_span(client, span, present.revision)
-    for keys in map(layout.FeederKeys, _sizes(values)):  # Later ones too, since each replaces its day's last.
-        values |= await read_span(client, Get(keys.draws(0), keys.draws(layout.LAST)))
-    return values
-
-
-async def read_store_again(client: Client, known: Mapping[str, bytes]) -> dict[str, bytes]:
-    """As `read_store`, given what an earlier read found, with no restore since. It reads little history.
-
-    History that has since expired or been packed stays as it was `known`.
-    """
-    last_change = max((key for key in known if key.startswith(layout.CHANGES)), default=layout.CHANGES)
-    gets = [
-        *_all_but([*WORKING, *HISTORY, layout.CLAIMS]),
-        under(layout.UNSIGNED),
-        Get(last_change, under(layout.CHANGES).end),
-    ]
-    claims: set[str] = set()  # the prefixes of those that may have changed: they do so with their register
-    while True:
-        present = await client.txn((), [*gets, *map(under, claims)], deadline_s=DEADLINE_S)
-        values = {item.key: item.value for items in present.items for item in items}
-        feeders = list(map(layout.FeederKeys, _sizes(known) | _sizes(values)))
-        changed = {each.claims for each in feeders if values.get(each.register) != known.get(each.register)}
-        if changed <= claims:
-            break
-        claims |= changed
-    decided = [each for each in feeders if values.get(each.head) != known.get(each.head)]
-    if (last_change in known) != (last_change in values) or not all(
-        _follows(values.get(each.head), known.get(each.head)) for each in decided
-    ):
-        return await read_store(client)
-    days: dict[str, set[int]] = {}  # of each feeder's draws, of which only the last two are still written
-    for key in (key for key in known if key.startswith(layout.DRAWS)):
-        days.setdefault(layout.feeder_of(key.rsplit("/", 2)[0]), set()).add(layout.day_of(key))
-    spans, recent_draws = [], []
-    for keys in feeders:
-        recent = sorted(days.get(layout.feeder_of(keys.head), set()) | {0})[-2:]
-        spans.append(Get(keys.draws(recent[0]), keys.draws(layout.LAST)))
-        recent_draws += [keys.draws(day) for day in recent]
-    for keys in decided:
-        first = last_outcome(known[keys.head]).round + 1 if keys.head in known else 0
-        spans += [Get(key(first), key(layout.LAST)) for key in (keys.evidence, keys.version)]
-    rounds = (await client.txn((), spans, deadline_s=DEADLINE_S)).items if spans else []
-    values |= {
-        each.key: each.value
-        for items in rounds
-        for each in items
-        if each.revision <= present.revision or each.key.startswith(layout.DRAWS)
-    }
-    kept, read = tuple({*HISTORY, layout.CLAIMS} - {layout.UNSIGNED}), {*claims, *recent_draws}
-    return {
-        key: known[key] for key in known if key.startswith(kept) and key[: key.rfind("/") + 1] not in read
-    } | values
-
-
-def _follows(head: bytes | None, earlier: bytes | None) -> bool:
-    """Whether rounds have only been added between two of a feeder's heads."""
-    if not head or any(decode(each, Head).withdrawn_from for each in (head, earlier) if each):
-        return False
-    return not earlier or last_outcome(earlier).round < last_outcome(head).round
+    with contextlib.closing(StoreFollower(client)) as store:
+        await store.advance()
+        for _ in range(int(votes_wait_s / AGAIN_S)):
+            if not any(awaiting_votes(store.values)):
+                break
+            await asyncio.sleep(AGAIN_S)
+            await store.advance()
+        return dict(sorted(store.values.items()))
 
 
 def awaiting_votes(values: Mapping[str, bytes]) -> Iterator[layout.FeederKeys]:
     """The feeders whose last round made a version that, by these values, no majority has signed."""
-    values = heads_and_votes(values)
-    feeders = (layout.FeederKeys(layout.feeder_of(key)) for key in values if key.startswith(layout.HEADS))
-    return (keys for keys in feeders if awaits_votes(keys, values))
+    endings = per_feeder(values, _ENDINGS).items()
+    return (keys for keys, own in endings if keys.head in own and awaits_votes(keys, own))
 
 
 def awaits_votes(keys: layout.FeederKeys, values: Mapping[str, bytes]) -> bool:
@@ -226,52 +172,12 @@ def awaits_votes(keys: layout.FeederKeys, values: Mapping[str, bytes]) -> bool:
     return not has_a_majority(votes, head, lambda listed: decode(listed.body, ReplicaList))
 
 
-def heads_and_votes(values: Mapping[str, bytes]) -> dict[str, bytes]:
-    """The few values that say how each feeder's last round ended."""
-    return {
-        key: values[key] for key in values if key.startswith((layout.HEADS, layout.VOTES, layout.UNSIGNED))
-    }
-
-
-async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[str, bytes]:
-    """The values in a range, read a page at a time, without those written after `revision`.
-
-    A later pack of old digests is taken, since it may have replaced keys that were yet to be read.
-    """
-    items = await read_items(client, span)
-    return {item.key: item.value for item in items if item.revision <= revision or layout.is_pack(item.key)}
-
-
-async def read_items(client: Client, span: Get) -> list[Item]:
-    """The items in a range, read a page at a time."""
-    items: list[Item] = []
-    first = span.key
-    while True:
-        (page,) = (await client.txn((), [Get(first, span.end, PAGE_KEYS)], deadline_s=DEADLINE_S)).items
-        items += page
-        if len(page) < PAGE_KEYS:
-            return items
-        first = page[-1].key + "\0"
-
-
-def _all_but(prefixes: Iterable[str]) -> list[Get]:
-    whole, holes = under(layout.ROOT), [under(prefix) for prefix in sorted(prefixes)]
-    firsts = [whole.key, *(str(hole.end) for hole in holes)]
-    return [Get(*span) for span in zip(firsts, [*(hole.key for hole in holes), whole.end], strict=True)]
-
-
-def backed_up_rounds(values: Mapping[str, bytes]) -> int:
-    """For how many of each feeder's last rounds a backup holds the evidence."""
-    return EVIDENCE_FARM_ROUNDS // max(sum(_sizes(values).values()), 1)
-
-
-def _sizes(values: Mapping[str, bytes]) -> dict[str, int]:
-    return decode(values[layout.FEEDERS], dict[str, int]) if layout.FEEDERS in values else {}
-
-
-def _feeders_history(values: dict[str, bytes]) -> Iterable[Get]:
-    rounds = backed_up_rounds(values)
-    for key in [key for key in values if key.startswith(layout.HEADS)]:
-        keys, last = layout.FeederKeys(layout.feeder_of(key)), last_outcome(values[key]).round
-        yield Get(keys.evidence(max(last - rounds, 0)), keys.evidence(layout.LAST))
-        yield Get(keys.version(0), keys.version(layout.LAST))
+def per_feeder(
+    values: Mapping[str, bytes], kinds: tuple[str, ...] = (*_ENDINGS, *_PAST)
+) -> defaultdict[layout.FeederKeys, dict[str, bytes]]:
+    """Each feeder's head, votes and history; or only its keys of these kinds."""
+    named: dict[str, dict[str, bytes]] = defaultdict(dict)
+    for key in values:
+        if key.startswith(kinds):
+            named[key.split("/", 4)[3]][key] = values[key]
+    return defaultdict(dict, {layout.FeederKeys(unquote(name)): own for name, own in named.items()})

@@ -6,7 +6,7 @@ A change or an outcome waits for most copies, so that any quorum that comes back
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec import Struct
 
@@ -14,7 +14,8 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
 
-CHANGE_S, LOOK_S = 5.0, 0.05  # The change is in force meanwhile.
+CHANGE_S = 5.0  # The change is in force meanwhile.
+LOOK_S = 0.25  # between reads of the notes, should the watch on them fail
 COPY_S = 20.0  # that an outcome waits for the outside copies, after which a slow one is failing
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
 
@@ -38,15 +39,17 @@ def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
 
 async def until_copied(client: Client) -> None:
     """Waits a few seconds at most, until most of the copies that can be written hold every change so far."""
+
+    def is_copied(notes: dict[str, CopyNote]) -> bool:
+        working = [each for each in notes.values() if not each.failure]
+        return not working or 2 * sum(each.revision >= revision for each in working) > len(working)
+
     with contextlib.suppress(StoreUnavailable, TimeoutError):
         async with asyncio.timeout(CHANGE_S):
-            revision = revision_of(*await client.read(Get(layout.NOTICE)))
-            while True:
-                notes = fresh_notes(*await client.read(under(layout.COPIES)))
-                working = [each for each in notes.values() if not each.failure]
-                if not working or 2 * sum(each.revision >= revision for each in working) > len(working):
-                    return
-                await asyncio.sleep(LOOK_S)
+            notices, notes = await client.read(Get(layout.NOTICE), under(layout.COPIES))
+            revision = revision_of(notices)
+            if not is_copied(fresh_notes(notes)):
+                await _until(client, is_copied)
 
 
 async def until_held(client: Client, revision: int, signers: Collection[str], own_name: str) -> None:
@@ -54,18 +57,33 @@ async def until_held(client: Client, revision: int, signers: Collection[str], ow
 
     It knows that its own has a copy, and a lone one's must hold it. Raises StoreUnavailable.
     """
-    while True:
-        notes = {own_name: CopyNote(0.0)} | fresh_notes(*await client.read(under(layout.COPIES)))
+
+    def is_held(notes: dict[str, CopyNote]) -> bool:
+        notes = {own_name: CopyNote(0.0)} | notes
         working = {name: note for name, note in notes.items() if not note.failure}
         enough = max(len(working.keys() & signers), bool(working)) if len(signers) > 1 else 1
-        if sum(each.revision >= revision for each in working.values()) >= enough:
-            return
-        await asyncio.sleep(LOOK_S)
+        return sum(each.revision >= revision for each in working.values()) >= enough
+
+    if not is_held(fresh_notes(*await client.read(under(layout.COPIES)))):
+        await _until(client, is_held)
 
 
-async def read_coming_votes(client: Client) -> dict[str, bytes]:
-    """The votes that wait for the copies, by the keys that they will have."""
-    coming, stored = await client.read(under(layout.COMING_VOTES + layout.VOTES), under(layout.VOTES))
-    revisions = {each.key: each.revision for each in stored}
-    by_key = {each.key.removeprefix(layout.COMING_VOTES): each for each in coming}
-    return {key: each.value for key, each in by_key.items() if each.revision > revisions.get(key, 0)}
+async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> None:
+    """Reads the notes whenever one is written, until they are enough."""
+    has_news = asyncio.Event()
+
+    async def watch() -> None:
+        with contextlib.suppress(StoreUnavailable):
+            await client.watch_events(under(layout.COPIES), 0, lambda *_: has_news.set())
+
+    watching = asyncio.create_task(watch())
+    try:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LOOK_S):
+                    await has_news.wait()
+            has_news.clear()
+            if is_enough(fresh_notes(*await client.read(under(layout.COPIES)))):
+                return
+    finally:
+        watching.cancel()

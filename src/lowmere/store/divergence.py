@@ -12,20 +12,22 @@ from lowmere.errors import UserError
 from lowmere.runtime.files import replacing
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind, CapsEntry
-from lowmere.store.backup import Backup, awaits_votes, backed_up_rounds, heads_and_votes
+from lowmere.store.backup import Backup, awaits_votes, per_feeder
 from lowmere.store.draws import KEPT_DAYS, Draws
 from lowmere.store.feeder_log import Tip, last_outcome
+from lowmere.store.follower import Batch
 from lowmere.store.layout import FeederKeys
 from lowmere.store.versions import digests_in
 
 NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
+_WITNESSED = (layout.HEADS, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.CHANGES)
 
 Values = Mapping[str, bytes]
 
 
 def entries_only_in(these: Values, others: Values) -> list[CapsEntry]:
     """The entries of one audit log that the other lacks."""
-    only = (key for key in these if key.startswith(layout.CHANGES) and key not in others)
+    only = sorted(key for key in these.keys() - others.keys() if key.startswith(layout.CHANGES))
     return [decode(these[key], CapsEntry) for key in only]
 
 
@@ -65,15 +67,41 @@ def has_an_older_head(keys: FeederKeys, live: Values, saved: Values) -> bool:
 
 def has_lost(live: Values, saved: Values) -> bool:
     """Whether the backup has anything that the store lacks, and has not let expire."""
-    missing = {key: saved[key] for key in saved.keys() - live.keys()}
-    ours, theirs = heads_and_votes(live), heads_and_votes(saved)
-    return is_behind(live, saved) or any(
-        has_an_older_head(keys, ours, theirs)
-        or _lacks_digests(keys, live, missing)
-        or _lacks_evidence(keys, live, missing)
-        or _lacks_draws(keys, live, missing)
-        for keys in (FeederKeys(layout.feeder_of(key)) for key in theirs if key.startswith(layout.HEADS))
-    )
+    if is_behind(live, saved):
+        return True
+    stored, evidence_rounds = per_feeder(live), decode(live[layout.SETTINGS], Settings).evidence_rounds
+    for keys, theirs in per_feeder(saved).items():
+        ours = stored[keys]
+        missing = {key: theirs[key] for key in theirs.keys() - ours.keys()}
+        if keys.head in theirs and (
+            has_an_older_head(keys, ours, theirs)
+            or _lacks_digests(keys, ours, missing)
+            or _lacks_evidence(keys, ours, missing, evidence_rounds)
+            or _lacks_draws(keys, ours, missing)
+        ):
+            return True
+    return False
+
+
+def may_lose(batch: Batch) -> bool:
+    """Whether the changes may take away something that `has_lost` looks for. Ordinary work never does.
+
+    That takes no head back, and deletes a feeder's history only as it adds more of the same kind.
+    """
+
+    def series(key: str) -> tuple[str, ...]:
+        return tuple(key.split("/", 4)[2:4])
+
+    added = {series(key) for key, value in batch.changes.items() if value is not None}
+    for key, old in batch.replaced.items():
+        if (new := batch.changes[key]) is None:
+            if key.startswith(_WITNESSED) and series(key) not in added:
+                return True
+        elif key.startswith(layout.HEADS):
+            before, after = last_outcome(old), last_outcome(new)
+            if (after.version, after.round) < (before.version, before.round):
+                return True
+    return False
 
 
 def keep_if_it_has_more(file: Path, read: Callable[[], Backup | None], new: Backup) -> str:
@@ -111,8 +139,7 @@ def _lacks_digests(keys: FeederKeys, live: Values, missing: Values) -> bool:
     return bool(versions and versions - digests_in(_between(live, *span)).keys())  # They may be in a pack.
 
 
-def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values) -> bool:
-    kept = min(decode(live[layout.SETTINGS], Settings).evidence_rounds, backed_up_rounds(live))
+def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values, kept: int) -> bool:
     kept -= kept // 100  # Rounds that end while the store is read let the oldest expire.
     first = max(last_outcome(live[keys.head]).round - kept + 1, 0)
     end = decode(live[keys.head], Head).withdrawn_from or layout.LAST

@@ -21,9 +21,9 @@ from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.key_changes import leads_to
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import read_items, read_span
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, read_record, unchanged, under
 from lowmere.store.credentials import KeyClaim
+from lowmere.store.pages import read_items, read_span
 
 log = logging.getLogger(__name__)
 

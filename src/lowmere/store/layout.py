@@ -168,6 +168,12 @@ class FeederKeys:
         self.given_up = GIVEN_UP + name
         self.packs = VERSIONS + name + _PACKS
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, FeederKeys) and self._name == other._name
+
+    def __hash__(self) -> int:
+        return hash(self._name)
+
     def claim(self, site_id: str) -> str:
         """The key of one farm's claim to its keys."""
         return self.claims + quote(site_id, safe="")

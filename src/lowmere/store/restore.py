@@ -27,7 +27,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, CapsEntry, cap_id, change
-from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store
+from lowmere.store.backup import HISTORY, Backup, awaiting_votes, per_feeder, read_store
 from lowmere.store.client import (
     Client,
     Condition,
@@ -49,6 +49,7 @@ from lowmere.store.divergence import (
     may_repeat_a_round,
 )
 from lowmere.store.feeder_log import evidence_in, last_outcome
+from lowmere.store.pages import DEADLINE_S, read_span
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
 from lowmere.store.versions import digests_in
 
@@ -172,11 +173,17 @@ async def restore(
 
 
 def _has_lost_rounds(live: Values, saved: Values, first_round: int) -> bool:
-    feeders = [layout.FeederKeys(layout.feeder_of(key)) for key in saved if key.startswith(layout.HEADS)]
     with contextlib.suppress(Malformed):  # What a thief has stored must not stop a restore.
-        is_older = any(has_an_older_head(keys, live, saved) for keys in feeders)
-        return is_older or may_repeat_a_round(live, saved, first_round)
+        return any(_later_heads(live, saved)) or may_repeat_a_round(live, saved, first_round)
     return True
+
+
+def _later_heads(live: Values, saved: Values) -> Iterator[list[str]]:
+    """For each feeder that the backup has got further with, the keys of its votes, tip and head."""
+    stored = per_feeder(live)
+    for keys, theirs in per_feeder(saved).items():
+        if keys.head in theirs and has_an_older_head(keys, stored[keys], theirs):
+            yield [*(each for each in theirs if each.startswith(keys.votes)), keys.tip, keys.head]
 
 
 def _may_be_later(live: Values, saved: Values) -> Values:
@@ -272,8 +279,9 @@ def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> 
 
 def _left_unsigned(live: Values, saved: Values) -> Iterator[str]:
     """The marks for lost versions that were waiting for signatures, and that no farm has handed back."""
+    stored = per_feeder(live)
     for keys in awaiting_votes(saved):
-        outcome = last_outcome(saved[keys.head])
+        outcome, live = last_outcome(saved[keys.head]), stored[keys]
         digests = {key: live[key] for key in live if keys.version(0) <= key < keys.version(layout.LAST)}
         with contextlib.suppress(Malformed, ValueError):  # What a thief has stored must not stop a restore.
             if outcome.version in digests_in(digests):
@@ -303,10 +311,7 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
         for key in saved
         if key.startswith(TURNED_BACK) or (whole and not key.startswith((*HISTORY, *rounds)))
     ]
-    for key in (key for key in saved if key.startswith(layout.HEADS)):
-        feeder = layout.FeederKeys(layout.feeder_of(key))
-        if has_an_older_head(feeder, live, saved):
-            keys += [*(each for each in saved if each.startswith(feeder.votes)), feeder.tip, key]
+    keys += [key for of_feeder in _later_heads(live, saved) for key in of_feeder]
     # Workers start on a feeder once these two name it.
     keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
     keys += [key for key in saved if key.startswith(layout.EVIDENCE) and _hides(live.get(key), saved[key])]

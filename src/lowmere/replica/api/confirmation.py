@@ -32,7 +32,6 @@ from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap, kept_orders
 from lowmere.store.audit import AuditEvent
-from lowmere.store.backup import read_span
 from lowmere.store.catalogue import terms_in
 from lowmere.store.client import Client, Delete, Get, Put, under, value_of
 from lowmere.store.credentials import (
@@ -47,6 +46,7 @@ from lowmere.store.credentials import (
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Tip, last_outcome, overrides_in
 from lowmere.store.latest_keys import read_undisputed_claims
+from lowmere.store.pages import read_span
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes(use_the_clock=True)
