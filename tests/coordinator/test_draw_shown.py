@@ -9,8 +9,9 @@ from lowmere.cli.status import _draw_lines, _feeder_lines
 from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.limits.reserve import live_limits, reserve
-from lowmere.core.live.means import MeasuredInterval
-from lowmere.core.live.record import DrawRecord, Handover
+from lowmere.core.live.constraint_log import ConstraintLog
+from lowmere.core.live.means import IntervalMeans, MeasuredInterval
+from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, LoopState
 from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
 from lowmere.replica.monitoring.diagnosis import find_alarms, for_viewers
 from lowmere.replica.monitoring.draw_records import live_draw
@@ -54,7 +55,8 @@ def feeder(last_mean_kw: float = 1000.0, **changes) -> FeederHealth:
         interval: MeasuredInterval(seconds, kw, CAP_KW, kw, kw, -2 * CAP_KW, 2 * CAP_KW)
         for interval, seconds, kw in [(NOW - 1, 900, last_mean_kw), (NOW, 60, 1111)]
     }
-    loop, now_s = Handover(replace(status, constraints=(own,)), {IMPORT: means}), 900 * NOW + 60
+    state = LoopState({IMPORT: ConstraintState(ConstraintLog(IntervalMeans(means)))})
+    loop, now_s = Handover(replace(status, constraints=(own,)), state), 900 * NOW + 60
     live = live_draw(DrawRecord(1, 25, 0.0, now_s, loop, ()), 1, 0.0, now_s, CAP_KW)
     orders = OrdersInForce(False, False, None)
     counts = dict.fromkeys(("refusals", "late", "silent", "in_fallback", "other_software"), 0)

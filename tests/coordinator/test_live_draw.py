@@ -113,7 +113,7 @@ def test_a_record_of_the_last_release_opens_with_its_breach():
         b"\x01" + msgpack.encode(old | {"intervals": {7: [900.0, 1100.0, 1000.0, 0.0]}}), DrawRecord
     )
     assert record.loop.status.draw_kw == 1200 and record.loop.status.source == "meters"
-    assert record.loop.intervals["import"][7].is_breach
+    assert record.loop.state.intervals["import"][7].is_breach
 
 
 async def test_the_higher_reading_is_shown_with_its_age_until_it_is_old(station):

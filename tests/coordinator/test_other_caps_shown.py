@@ -64,5 +64,5 @@ def test_reports_of_50_kw_from_each_farm_of_that_branch_can_be_those_of_a_branch
     live_sum = PlainSum(loop.ranges, 0.0, np.random.default_rng(0))
     for tick in range(91):
         loop.read_sum(10.0 * tick, live_sum.tick(tick, 10.0 * tick, np.full(len(SITES), 50.0)))
-    measured = loop.handover(900.0).intervals["branch hill"][0]
+    measured = loop.handover(900.0).state.intervals["branch hill"][0]
     assert measured.bounds.least <= true_kw < measured.cap_kw and measured.is_breach

@@ -91,6 +91,15 @@ def test_a_cut_in_a_branchs_charging_cuts_export_in_the_same_signal():
     assert owner.run(1, np.repeat([120.0, -150.0], 20)).export_cut > 0
 
 
+def test_an_order_cuts_export_at_once_on_a_branch_too():
+    feeder = replace(changed(range(20), branch_id="b"), branches=(Branch("b", 3500.0),), export_cap_kw=1500.0)
+    owner = Owner(feeder)
+    assert owner.run(10, np.repeat([120.0, -150.0], 20)).export_cut == 0
+    owner.loop.follow(SentToShares())
+    signals = owner.loop.decisions(owner.now_s)
+    assert sum(farms for farms, _ in signals).all() and all(each.export_cut > 0 for _, each in signals)
+
+
 @pytest.mark.parametrize("reserve", ["meter_excess_kw", "beyond_listings_kw"])
 def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_shows_export(reserve):
     export = Exporters(ONE_LARGE, CheckState())

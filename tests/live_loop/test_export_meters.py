@@ -169,7 +169,9 @@ def test_export_that_only_checking_meters_see_is_made_room_for_and_is_within_the
 
     def run_interval(live, interval, rows, run=LiveFeeder.run_interval):
         row = run(live, interval, rows)
-        shown.append(live.controller.handover(900.0 * interval + 890).intervals["export"][interval].most_kw)
+        shown.append(
+            live.controller.handover(900.0 * interval + 890).state.intervals["export"][interval].most_kw
+        )
         return row
 
     with_readings(monkeypatch, lambda _, kw: kw - unlisted_kw)

@@ -31,8 +31,9 @@ FAULTS = {
 
 
 def restrictions(feeder):
-    found = feeder.live.handover(feeder.now_s).findings["import"]
-    return found.gain and found.gain[:4], found.hidden_s, feeder.status.meters["main"]
+    meters = feeder.live.handover(feeder.now_s).state.meters
+    gain = meters.gain_check.finding
+    return gain and gain[:4], meters.lag.hidden_s, feeder.status.meters["main"]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -199,7 +200,7 @@ def test_a_cap_that_is_removed_keeps_its_breach_and_its_last_quarter_hour(kind):
     case.loop.follow(CapsInForce(case.feeder, outlook_at(FIRST, 9000.0, (), ())))
     for _ in range(2):
         assert case.quarter_hour(status.name) == ("over", 1)
-        assert case.loop.handover(case.now_s).intervals[status.name][FIRST + 1].covered_s == 490
+        assert case.loop.handover(case.now_s).state.intervals[status.name][FIRST + 1].covered_s == 490
         case.change_owner()
 
 

@@ -1,18 +1,21 @@
-"""Every field of the live loop is either handed to the next owner, or is listed with why that is safe.
+"""The next owner takes over the live loop's whole record. All else is listed with why that is safe.
 
-A new field fails here until it is in one of the two tables. One that can hold charging or export back belongs
-in the `Handover`, in HANDED_OVER, and in a scenario that sets it.
+A new attribute that is no field of a saved struct fails here until it is in NOT_SAVED.
 """
 
 import ast
 from functools import cache
+from importlib import import_module
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
 from lowmere.core import live
+from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.checking_meters import Answer
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode, encode
 from tests.live_loop.feeder_model import BOTH, FeederModel
 from tests.live_loop.test_bad_meters import after, dated_as_new
@@ -20,128 +23,104 @@ from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_handover import FAULTS
 from tests.live_loop.test_what_is_said import Overload
 
-
-def same(value):
-    return value
-
-
-def highest(held):
-    return {name: kw for name, reports in held.items() if (kw := max((kw for _, kw in reports), default=0))}
-
-
-# Each with what of it must be the same under the next owner.
-HANDED_OVER = {
-    "CheckingMeters": {"_excesses": highest, "_shortfalls": highest, "objected_s": same, "confirmed": same},
-    "CheckedSum": {"unlisted": set},
-    "ConstraintState": {"sheds_in": same},
-    "FeederMeterMonitor": {
-        "_under": lambda part: part > 0.5,
-        "_left_behind_s": lambda at_s: at_s < np.inf,
-        "_is_higher": same,
-    },
-    "FeederMeters": {"_monitors": set, "_suspects": same},
-    "GainCheck": {"finding": same, "test_in_s": same},
-    "IntervalMeans": {"intervals": same},
-    "MeterLag": {"_ticks": same},
-    "Recall": {"metered_since_s": same, "gaps": same},
-    "Regulator": {"_interval": same},
-    "SignDispute": {"exports_until_s": same, "refuted_until_s": same},
-    "Spell": {"_since_s": lambda at_s: at_s < np.inf},
-    "UnlistedExport": {"kw": same, "lasted_s": same},
-}
-AT_LEAST = {"Regulator": ("_ahead", "_surely_ahead")}  # The next owner may count more.
-
-NOT_HANDED_OVER = {
-    "It holds other objects, whose own fields are listed": """
-        ConstraintLog: means _over _heading_over _latest
-        FeederMeters: gain_check lag
-        CheckedSum: checking recall
-        ConstraintState: log regulator
-        FeederLoop: state _leases responses
-        LoopState: *
-        Regulator: _cuts _discharges
-    """,
+NOT_SAVED = {
     "The next owner gets it from the store, from its clock's judge, or from farms' stored reports": """
+        CheckedSum: meter_ids
         Exporters: *
-        FeederLoop: constraints site_ids meters_branch _caps _merge_state _ranges _clock
         FarmsSum: *
+        FeederLoop: state responses constraints site_ids meters_branch _caps _merge_state _ranges _clock
         FeederMeters: enrolled
         ResponseTimes: *
     """,
-    "The next owner asks the meters for it again": "ConstraintLog: _recalled",
-    "It starts at its worst": """
+    "It is of leases, and starts at its worst": """
+        ConstraintState: leases sent
+        FeederLoop: is_urgent
         GrantedCharging: *
-        Leases: *
         Ledger: *
     """,
-    "It is of the last readings or the last signal, and no signal is sent without new readings": """
-        CheckingMeters: _answers
+    "It is of the last readings, and no signal is sent without new ones": """
         CheckedSum: reading flows
-        ConstraintLog: _has_no_sum
-        FeederLoop: is_urgent _has_new_reading _ticked_s
+        CheckingMeters: _answers
+        ConstraintLog: read_s _latest _has_no_sum
+        FeederLoop: _has_new_reading _known_s
         FeederMeterMonitor: arrived_s _changed_s _unusable_s _unusable_as _recent _period_s _compared_s
-        FeederMeterMonitor: measured_s kw
-        FeederMeters: _charging reading arrived_s
-        GainCheck: _battery_kw _last _level
+        FeederMeterMonitor: measured_s kw _still_s _still_kw _spans_kw
+        FeederMeters: _charging reading
+        GainCheck: _battery_kw _last _level _test
         IntervalMeans: _last_s _last _last_cap_kw
         LatestSums: *
-        MeterLag: _sums _meter_kw _scored_tick
+        MeterLag: _sums _meter_kw
         Recall: _asked _asked_s _answers _read_s _interval
-        Regulator: _over_kw _surely_over_kw _decided_s
-        Spell: read_s
-    """,
-    "It only hastens the answer to a measured excess. Farms keep their last cut and discharge meanwhile": """
-        Regulator: _stopped_s _eased_s _is_discharging
-        _Escalation: *
-    """,
-    "It is evidence, and what it has led to is handed over": """
-        CheckingMeters: _missed
-        FeederMeterMonitor: _still_s _still_kw _spans_kw
-        GainCheck: _probes _drift _drift_ticks _test _tested_s
-        MeterLag: _scores
-        SignDispute: _least_gap_kw _tried_at_kw
-        UnlistedExport: _unshown
         _Test: *
     """,
     "It only times an alarm, and the last owner's alarms stand until this one has had that time": """
         CheckingMeters: _excess_spells_s _first_asked_s _asked_s
         FarmsBeyond: *
-        FeederLoop: _began_s
-        FeederMeters: _sound_s
+        FeederLoop: _began_s _beyond
+        FeederMeterMonitor: sound_s
     """,
     "It is kept by the meter's own program": "PastReadings: *",
 }
 
 
-def fields_in_the_source():
-    for path in Path(live.__file__).parent.rglob("*.py"):
+def attributes_that_are_no_fields():
+    for path in Path(live.__file__).parent.glob("*.py"):
         for kind in (each for each in ast.parse(path.read_text()).body if isinstance(each, ast.ClassDef)):
+            fields = getattr(
+                vars(import_module(f"{live.__name__}.{path.stem}"))[kind.name], "__struct_fields__", ()
+            )
             for node in ast.walk(kind):
                 is_set = isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store)
-                if is_set and getattr(node.value, "id", "") == "self":
+                if is_set and getattr(node.value, "id", "") == "self" and node.attr not in fields:
                     yield kind.name, node.attr
 
 
-def test_every_field_of_the_live_loop_is_handed_over_or_has_a_reason_not_to_be():
-    listed = {(kind, name) for table in (HANDED_OVER, AT_LEAST) for kind in table for name in table[kind]}
-    for line in "\n".join(NOT_HANDED_OVER.values()).splitlines():
+def test_every_attribute_of_the_live_loop_is_saved_or_has_a_reason_not_to_be():
+    listed = set()
+    for line in "\n".join(NOT_SAVED.values()).splitlines():
         kind, _, names = line.strip().partition(":")
         listed |= {(kind, name) for name in names.split()}
-    assert not {each for each in fields_in_the_source() if not {each, (each[0], "*")} & listed}
+    assert not {each for each in attributes_that_are_no_fields() if not {each, (each[0], "*")} & listed}
 
 
-def restrictions(value, path=""):
-    """The handed fields of a loop and of all that it holds, by their class, name and path."""
-    found, kind = {}, type(value).__name__
-    if isinstance(value, dict):
-        for key, each in value.items():
-            found |= restrictions(each, f"{path}[{key}]") if isinstance(key, str) else {}
-    elif type(value).__module__.startswith(live.__name__) and hasattr(value, "__dict__"):
-        for name, each in vars(value).items():
-            if part := HANDED_OVER.get(kind, {}).get(name, name in AT_LEAST.get(kind, ()) and same):
-                found[kind, name, path] = part(each)
-            found |= restrictions(each, f"{path}.{name}")
-    return found
+def restrictions(loop, now_s):
+    """What holds charging or export back, by name. 0.6.0 hands over those of OF_0_6_0."""
+    meters, sums, own = loop.state.meters, loop.state.sums.values(), loop.state.constraints.values()
+    gain = meters.gain_check.finding
+
+    def beyond_kw(side):
+        return [
+            {name: kw for name, kw in each.checking.beyond_sum_kw(now_s, side).items() if kw} for each in sums
+        ]
+
+    return {
+        "gain": gain and gain[:5],
+        "delay": meters.lag.hidden_s,
+        "suspects": meters.suspects,
+        "heard": set(meters.monitors),
+        "excesses": beyond_kw(1),
+        "objected": [each.checking.objected_s for each in sums],
+        "confirmed": [each.checking.confirmed for each in sums],
+        "gaps": [(each.recall.gaps, each.recall.metered_since_s) for each in sums],
+        "over": [bool(each.log.over_s) for each in own],
+        "means": [{at: one[:9] for at, one in each.log.means.intervals.items()} for each in own],
+        "shortfalls": beyond_kw(-1),
+        "unlisted": [each.unlisted for each in sums],
+        "sheds": [each.sheds_in for each in own],
+        "dispute": loop.state.dispute.refuted_until_s,
+        "lower": {name for name, each in meters.monitors.items() if each.under > 0.5},
+        "frozen": {name for name, each in meters.monitors.items() if each.left_behind_s < np.inf},
+        "higher": {name for name, each in meters.monitors.items() if each.is_higher},
+    }
+
+
+OF_0_6_0 = "gain", "delay", "suspects", "heard", "excesses", "objected", "confirmed", "gaps", "over", "means"
+
+
+def as_0_6_0_writes_it(record):
+    stored = msgpack.decode((data := encode_as_format_4(record))[1:])
+    del stored["state"]
+    return data[:1] + msgpack.encode(stored)
 
 
 def metered(fault, *later_faults):
@@ -195,37 +174,48 @@ SCENARIOS = {
 
 
 @cache
-def before_after_and_afresh(scenario):
-    """The restrictions of the last owner, of the next, and of one that inherits nothing."""
+def handed_over(scenario):
+    """The last owner's loop, and the next one's by how its record was written, or if it had none."""
     case = SCENARIOS[scenario]()
     name = "live" if isinstance(case, FeederModel) else "loop"
-    last = getattr(case, name)
-    handover, found = last.handover(case.now_s), [restrictions(last)]
-    for inherits in True, False:
+    last, loops = getattr(case, name), {}
+    record = DrawRecord(1, 1, 0.0, case.now_s, last.handover(case.now_s), ())
+    for write in encode, encode_as_format_4, as_0_6_0_writes_it, None:
         setattr(case, name, None)
         case.change_owner()
-        if inherits:
-            getattr(case, name).inherit(case.now_s, decode(encode(handover), type(handover)))
-        found.append(restrictions(getattr(case, name)))
-    return found
+        loops[write] = getattr(case, name)
+        if write:
+            loops[write].inherit(case.now_s, decode(write(record), DrawRecord).loop)
+    return last, loops, case.now_s
+
+
+@pytest.mark.parametrize("write", [encode, encode_as_format_4])
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_the_next_owner_has_the_whole_record_of_the_last_and_owes_no_less(scenario, write):
+    last, loops, now_s = handed_over(scenario)
+    assert restrictions(loops[write], now_s) == restrictions(last, now_s)
+    before, inherited = last.state.saved(), loops[write].state.saved()
+    for old, new in zip(before.constraints.values(), inherited.constraints.values(), strict=True):
+        for name in "ahead", "surely_ahead", "over_kw", "surely_over_kw":
+            assert getattr(new.regulator, name) >= getattr(old.regulator, name)
+            setattr(new.regulator, name, getattr(old.regulator, name))
+    assert encode(inherited) == encode(before)
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
-def test_the_next_owner_has_every_restriction_of_the_last(scenario):
-    before, inherited, _ = before_after_and_afresh(scenario)
-    for field, value in before.items():
-        is_kept = (
-            inherited[field] >= value if field[1] in AT_LEAST.get(field[0], ()) else inherited[field] == value
-        )
-        assert is_kept, field
+def test_the_next_owner_has_every_restriction_that_an_owner_of_0_6_0_hands_over(scenario):
+    last, loops, now_s = handed_over(scenario)
+    before, inherited = restrictions(last, now_s), restrictions(loops[as_0_6_0_writes_it], now_s)
+    shown = {"lower", "frozen", "higher"}.intersection(last.status(now_s).meters.values())
+    assert all(inherited[name] == before[name] for name in (*OF_0_6_0, *shown))
 
 
 @pytest.mark.slow
-def test_each_handed_field_is_set_in_some_scenario():
-    unset = {(kind, name) for table in (HANDED_OVER, AT_LEAST) for kind in table for name in table[kind]}
-    for scenario in SCENARIOS:
-        before, _, afresh = before_after_and_afresh(scenario)
-        unset -= {field[:2] for field, value in before.items() if value and value != afresh.get(field)}
+def test_each_restriction_is_set_in_some_scenario():
+    unset = None
+    for last, loops, now_s in map(handed_over, SCENARIOS):
+        before, afresh = restrictions(last, now_s), restrictions(loops[None], now_s)
+        unset = {name for name in (before if unset is None else unset) if before[name] == afresh[name]}
     assert not unset
 
 
@@ -244,8 +234,8 @@ def test_the_next_owner_sheds_as_much_for_export_that_only_a_checking_meter_sees
 def test_export_that_only_a_revoked_meter_saw_is_forgotten():
     case = checked("export", 600, (1400,))
     case.loop.enrol(["third"])
-    handover = case.loop.handover(case.now_s)
-    assert not handover.export.unlisted and not handover.findings["import"].shortfalls
+    summed = case.loop.handover(case.now_s).state.sums[""]
+    assert not summed.unlisted and not summed.checking.differences
 
 
 def test_the_next_owner_allows_for_a_delay_that_is_too_short_for_an_alarm():

@@ -143,7 +143,7 @@ class Overload:
     def quarter_hour(self, name):
         """The first one's verdict, and how many breaches a round would record."""
         alarms = [each for each in self.loop.measured(FIRST + 1).alarms if "breached" in each.text]
-        return self.loop.handover(self.now_s).intervals[name][FIRST].verdict, len(alarms)
+        return self.loop.handover(self.now_s).state.intervals[name][FIRST].verdict, len(alarms)
 
 
 KINDS = "import", "branch", "export"

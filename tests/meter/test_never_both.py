@@ -131,7 +131,7 @@ async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap()
     assert answers == {Excess(0), Excess(0, None, 1)}
     assert (
         rig.live_sum.read_excess(Excess(0, None, 1), "0")
-        and rig.feedback.state.constraints["import"].log.is_over
+        and rig.feedback.state.constraints["import"].log.over_s is not None
     )
 
 

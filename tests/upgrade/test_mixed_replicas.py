@@ -4,11 +4,12 @@ import pytest
 from msgspec import msgpack
 
 from lowmere.core.formats.draw_record import encode_as_format_4
-from lowmere.core.live.gain_check import GainFinding
-from lowmere.core.live.means import MeasuredInterval
-from lowmere.core.live.meters import MeterFindings
-from lowmere.core.live.record import DrawRecord, Handover
-from lowmere.core.live.regulator import Owed
+from lowmere.core.live.constraint_log import ConstraintLog
+from lowmere.core.live.gain_check import GainCheck, GainFinding
+from lowmere.core.live.means import IntervalMeans, MeasuredInterval
+from lowmere.core.live.meters import FeederMeters
+from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, LoopState
+from lowmere.core.live.regulator import Regulator
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.records import Entry, Head, Opened, Record
@@ -31,8 +32,9 @@ def test_the_record_of_the_draw_has_the_arrays_of_format_4_and_is_read_back_whol
     """0.6.0 skips a key that it does not know, but refuses a longer array."""
     interval = MeasuredInterval(*map(float, range(1, len(MeasuredInterval._fields) + 1)))
     status = LiveStatus(None, None, None, 900.0, "", {}, (), False)
-    findings = {"import": MeterFindings(gain, owed=Owed(7, 1.0, 2.0))}
-    loop = Handover(status, {"import": {7: interval}, "export": {}}, findings)
+    own = ConstraintState(ConstraintLog(IntervalMeans({7: interval})), Regulator(7, 1.0, 2.0))
+    meters = FeederMeters(gain_check=GainCheck(gain))
+    loop = Handover(status, LoopState({"import": own, "export": ConstraintState()}, meters=meters))
     data = encode_as_format_4(record := DrawRecord(1, 2, 3.0, 4.0, loop, ()))
     stored = msgpack.decode(data[1:])["loop"]
     assert data[0] == 4 and len(stored["intervals"]["import"][7]) == 9

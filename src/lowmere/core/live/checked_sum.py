@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec import Struct, field
+
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.checking_meters import CheckingMeters, tolerated_kw
@@ -17,17 +19,21 @@ from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 SUM_LIFE_S = 1.2 * TICK_S
 
 
-class CheckedSum:
+class CheckedSum(Struct, dict=True, omit_defaults=True):
     """The live sum at the feeder's head or on one branch, for the constraints of both directions there."""
 
-    def __init__(self) -> None:
-        self.checking, self.recall = CheckingMeters(), Recall()
-        self.unlisted: dict[str, UnlistedExport] = {}  # by checking meter
+    checking: CheckingMeters = field(default_factory=CheckingMeters)
+    recall: Recall = field(default_factory=Recall)
+    unlisted: dict[str, UnlistedExport] = {}  # by checking meter
+
+    def __post_init__(self) -> None:
+        self.meter_ids: Collection[str] = ()  # of those that check it
         self.reading: SumReading | None = None  # the last, of either quantity
         self.flows: dict[int, Flow] = {}  # by side: what the last sum of draws stands for
 
-    def keep_only(self, meter_ids: Collection[str]) -> None:
-        """Forget what any other meter showed."""
+    def enrol(self, meter_ids: Collection[str]) -> None:
+        """Go by these meters, and forget what any other showed."""
+        self.meter_ids = meter_ids
         self.checking.keep_only(meter_ids)
         self.unlisted = {name: each for name, each in self.unlisted.items() if name in meter_ids}
 
@@ -74,10 +80,8 @@ class CheckedSum:
         self, now_s: float, reading: SumReading, constraint: Constraint, ledger: Ledger, response_s: float
     ) -> Measurement:
         """The import with its reserves, less what meters have freed of the guard."""
-        counted_s, excess_kw = (
-            response_s + rounding_s(now_s, reading.taken_s),
-            self.checking.over_sum_kw(now_s),
-        )
+        counted_s = response_s + rounding_s(now_s, reading.taken_s)
+        excess_kw = max(self.checking.beyond_sum_kw(now_s, 1).values(), default=0.0)
         seen, reserves_kw = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
         slack_kw = tolerated_kw(constraint.cap_kw(now_s), seen.noise_kw)
         freed_kw = self.checking.freed_kw(now_s, reserves_kw["guard_kw"], slack_kw, response_s)
@@ -90,10 +94,8 @@ class CheckedSum:
         self, now_s: float, seen: Measurement, cap_kw: float, rating_kw: float
     ) -> Measurement:
         """The export, given what the meters read beyond the sum, or over the cap."""
-        shortfalls_kw, over_cap = (
-            self.checking.shortfalls_kw(now_s),
-            self.checking.over_cap(now_s, cap_kw, -1),
-        )
+        shortfalls_kw = self.checking.beyond_sum_kw(now_s, -1)
+        over_cap = self.checking.over_cap(now_s, cap_kw, -1)
         blind_kw = seen.reserve_kw + NOISE_SIGMAS * seen.noise_kw
         is_shown, sure_kw, most_kw = seen.draw_kw > cap_kw + 2 * seen.noise_kw, 0.0, seen.reserve_kw
         clear_kw = METER_MISMATCH * cap_kw + METER_ERROR * rating_kw

@@ -12,20 +12,22 @@ trials.
 """
 
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Flow
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S
 
 ANSWER_LIFE_S = 30.0
 # A meter answers by the lower half of its last 10 s, so it tells too little while batteries step up.
-EXCESS_HELD_S = 120.0  # of its lower answers, before an excess ends
+HELD_ANSWERS = 12  # An excess ends only after so many lower ones.
 CONFIRMED_AFTER = 3  # sums in a row that miss what two meters read
 CONFIRMED_STEP = 0.25  # of the cap: the overload that is then assumed. Finer steps would trace a farm.
 JUST_OVER_KW = 1.0  # by which a flow is taken to pass its cap, when a meter says only that it does
@@ -55,42 +57,24 @@ class Answer(NamedTuple):
     under_sum_kw: float = 0.0  # as `over_sum_kw`, towards export
 
 
-class CheckingMeters:
-    """The last answer of each meter of one feeder or branch."""
+class CheckingMeters(Struct, dict=True, omit_defaults=True):
+    """What the meters of one feeder or branch have answered."""
 
-    def __init__(self) -> None:
-        self._answers: dict[str, tuple[float, Answer]] = {}  # with its time
-        self._excesses: dict[str, list[tuple[float, float]]] = {}  # by meter: the time and kW of those held
+    # By meter, its last answers about a sum: when, and by how much it read more than the sum, or less.
+    differences: dict[str, list[tuple[float, float]]] = {}
+    objected_s: float | None = None
+    missed: int = 0  # sums in a row
+    confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
+
+    def __post_init__(self) -> None:
+        self._answers: dict[str, tuple[float, Answer]] = {}  # the last of each, with its time
         self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
         self._first_asked_s, self._asked_s = math.inf, -math.inf
-        self._shortfalls: dict[str, list[tuple[float, float]]] = {}  # as `_excesses`, towards export
-        self._missed = 0  # sums in a row
-        self.objected_s: float | None = None
-        self.confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
         """Forget what any other meter said."""
         self._answers = {each: answer for each, answer in self._answers.items() if each in meter_ids}
-        self._excesses = {each: told for each, told in self._excesses.items() if each in meter_ids}
-        self._shortfalls = {each: told for each, told in self._shortfalls.items() if each in meter_ids}
-
-    @property
-    def excesses(self) -> dict[str, tuple[float, float]]:
-        """By meter, the time and kW of the highest excess that is held."""
-        return _highest(self._excesses)
-
-    @property
-    def shortfalls(self) -> dict[str, tuple[float, float]]:
-        """As `excesses`, towards export."""
-        return _highest(self._shortfalls)
-
-    def inherit(self, now_s: float, found: MeterFindings, meter_ids: Collection[str]) -> None:
-        """Take over what these meters reported to the last owner. Each excess and shortfall is held anew."""
-        self.objected_s, self.confirmed = self.objected_s or found.objected_s, found.confirmed
-        for held, inherited in (self._excesses, found.excesses), (self._shortfalls, found.shortfalls):
-            for meter_id, (at_s, kw) in inherited.items():
-                if meter_id in meter_ids and abs(now_s - at_s) < DOUBTED_S:
-                    held.setdefault(meter_id, []).append((now_s, kw))
+        self.differences = {each: held for each, held in self.differences.items() if each in meter_ids}
 
     def note_question(self, now_s: float) -> None:
         """Note that the meters are asked something. Their silence shows nothing otherwise."""
@@ -113,12 +97,9 @@ class CheckingMeters:
         self._answers[meter_id] = now_s, answer
         if not answer.is_about_a_sum:
             return
-        held = [each for each in self._excesses.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
-        self._excesses[meter_id] = held + [(now_s, float(answer.over_sum_kw))] * bool(answer.over_sum_kw)
-        held = [each for each in self._shortfalls.get(meter_id, ()) if abs(now_s - each[0]) < EXCESS_HELD_S]
-        self._shortfalls[meter_id] = [*held, (now_s, float(answer.under_sum_kw))]
+        differs = answer.over_sum_kw or -answer.under_sum_kw
+        self.differences[meter_id] = [*self.differences.get(meter_id, ()), (now_s, differs)][-HELD_ANSWERS:]
         first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
-        differs = answer.over_sum_kw or answer.under_sum_kw
         if abs(now_s - last_s) <= ANSWER_LIFE_S:
             self._excess_spells_s[meter_id] = first_s, now_s if differs else last_s
         elif differs:
@@ -135,7 +116,7 @@ class CheckingMeters:
             if max(answered_s, self._first_asked_s) <= due_s:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
             elif last_s - first_s >= ALARM_AFTER_S:
-                is_export = any(kw for _, kw in self._shortfalls.get(meter_id, ()))
+                is_export = self.beyond_sum_kw(last_s, -1).get(meter_id)
                 more, what = ("less import or more export", "solar") if is_export else ("more", "load")
                 text = f"meter {meter_id} reads {more} than the farms' sum and its reserves"
                 yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some {what} is not summed")
@@ -150,7 +131,7 @@ class CheckingMeters:
 
     def checked(self, now_s: float, summed: Flow, cap_kw: float, side: int) -> Flow:
         """A sum's flow, raised to over its cap if a meter reads that. It takes two to be sure."""
-        if under_kw := max(self.shortfalls_kw(now_s).values(), default=0.0):
+        if under_kw := max(self.beyond_sum_kw(now_s, -1).values(), default=0.0):
             read_kw, (least_kw, most_kw) = summed.kw - side * under_kw, summed.bounds
             summed = summed._replace(bounds=Bounded(min(least_kw, read_kw), max(most_kw, read_kw)))
         if not (meters := self.over_cap(now_s, cap_kw, side)):
@@ -172,28 +153,24 @@ class CheckingMeters:
         """A sum's measurement, with the overload that two meters confirm. Call it for each sum."""
         return seen._replace(unsure_kw=seen.unsure_kw - self._confirmed_kw(now_s, cap_kw, seen))
 
-    def over_sum_kw(self, now_s: float) -> float:
-        """The most by which a meter has lately read more than the sum, if beyond the reserves; or 0."""
-        return max((kw for at_s, kw in self.excesses.values() if abs(now_s - at_s) < DOUBTED_S), default=0.0)
+    def beyond_sum_kw(self, now_s: float, side: int) -> dict[str, float]:
+        """By meter, the most that it has lately read beyond the sum in one direction, if past its bounds."""
+        return {
+            meter_id: max(0.0, *lately_kw)
+            for meter_id, held in self.differences.items()
+            if (lately_kw := [side * kw for at_s, kw in held if abs(now_s - at_s) < DOUBTED_S])
+        }
 
     def _confirmed_kw(self, now_s: float, cap_kw: float, seen: Measurement) -> float:
         """The part of the reserves and of the unsure draw that counts as load."""
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
         kw = kw if 0 <= now_s - at_s < DOUBTED_S else 0.0
         is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
-        self._missed = (self._missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
-        if self._missed == CONFIRMED_AFTER:
+        self.missed = (self.missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
+        if self.missed == CONFIRMED_AFTER:
             kw = max(kw, float((1 + CONFIRMED_STEP) * cap_kw - sure_kw))
-            self._missed, self.confirmed = 0, (now_s, kw)
+            self.missed, self.confirmed = 0, (now_s, kw)
         return min(kw, seen.unsure_kw + seen.reserve_kw)
-
-    def shortfalls_kw(self, now_s: float) -> dict[str, float]:
-        """For each meter with a fresh answer: the most export that it has lately read beyond the sum."""
-        return {
-            meter_id: max(kw for _, kw in held)
-            for meter_id, held in self._shortfalls.items()
-            if abs(now_s - held[-1][0]) <= ANSWER_LIFE_S
-        }
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""
@@ -212,12 +189,6 @@ class CheckingMeters:
 
     def _fresh(self, now_s: float) -> list[Answer]:
         return [each for at_s, each in self._answers.values() if abs(now_s - at_s) <= ANSWER_LIFE_S]
-
-
-def _highest(held: Mapping[str, list[tuple[float, float]]]) -> dict[str, tuple[float, float]]:
-    """By meter, the time and kW of its highest report, if that is above 0."""
-    highest = {name: max(reports, key=lambda each: each[::-1]) for name, reports in held.items() if reports}
-    return {name: report for name, report in highest.items() if report[1]}
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:

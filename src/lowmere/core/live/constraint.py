@@ -51,9 +51,9 @@ class Constraint(NamedTuple):
         return -1 if self.exporters else 1
 
     @property
-    def farms(self) -> tuple[Sequence[str], bytes]:
+    def farms(self) -> tuple[Sequence[str], bytes, bytes]:
         """Its members and their kW. A lease or a sum counts only while these stay the same."""
-        return self.sums.bounds.site_ids, self.steered_kw.tobytes()
+        return self.sums.bounds.site_ids, self.steered_kw.tobytes(), self.sums.bounds.battery_kw.tobytes()
 
     def cap_kw(self, at_s: float) -> float:
         """The cap in force at this time, which may be 0. All of the live loop gets it here."""

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
@@ -35,44 +36,23 @@ class ClockDoubt(NamedTuple):
     is_witnessed: bool = True  # by farms or the operator. If not, the readings prove nothing.
 
 
-class Spell:
-    """For how long something has held at every reading. A short silence neither ends nor adds to that."""
-
-    def __init__(self) -> None:
-        self._since_s, self.read_s = math.inf, -math.inf
-
-    def note(self, now_s: float, holds: bool) -> None:
-        """Take whether it holds at this reading."""
-        self._since_s, self.read_s = now_s - self.lasted_s(now_s) if holds else math.inf, now_s
-
-    def inherit(self, now_s: float, lasted_s: float) -> None:
-        """Go on from the last owner's count, unless this one has had a reading."""
-        if lasted_s and self.read_s == -math.inf:
-            self._since_s, self.read_s = now_s - lasted_s, now_s
-
-    def end(self) -> None:
-        """End it without a reading."""
-        self._since_s = math.inf
-
-    @property
-    def holds(self) -> bool:
-        """Whether it held at the last reading."""
-        return self._since_s < math.inf
-
-    def lasted_s(self, now_s: float) -> float:
-        """Its length so far."""
-        until_s = min(now_s, self.read_s + SILENT_S)
-        return max(until_s - self._since_s, 0.0) if now_s - self.read_s < RELEARN_S else 0.0
-
-
-class ConstraintLog:
+class ConstraintLog(Struct, dict=True, omit_defaults=True):
     """Takes every reading of the flow under one cap, whether or not that is being steered."""
 
-    def __init__(self) -> None:
-        self.means = IntervalMeans()
-        self._over, self._heading_over = Spell(), Spell()
-        self._latest, self._has_no_sum = LatestSums(), False
-        self._recalled = IntervalMeans()  # the meters' own mean after a gap, and the readings since
+    means: IntervalMeans = field(default_factory=IntervalMeans)
+    recalled: IntervalMeans = field(default_factory=IntervalMeans)  # the meters' own mean after a gap
+    # For how long every reading has been over the cap, and the mean heading over it; or else None.
+    over_s: float | None = None
+    heading_over_s: float | None = None
+
+    def __post_init__(self) -> None:
+        self.read_s, self._latest, self._has_no_sum = -math.inf, LatestSums(), False
+
+    def _lasted_s(self, now_s: float, so_far_s: float | None) -> float:
+        """One of those times, as of now. A short silence neither ends it nor adds much to it."""
+        if so_far_s is None or now_s - self.read_s >= RELEARN_S:
+            return 0.0
+        return so_far_s + min(max(now_s - self.read_s, 0.0), SILENT_S)
 
     def note(self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt) -> None:
         """Take a reading."""
@@ -81,25 +61,29 @@ class ConstraintLog:
         if clock.error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible, clock.is_witnessed)
-        if self._recalled.intervals:
+        if self.recalled.intervals:
             self._note_recalled(now_s, flow, cap_kw, possible)
-        is_alarm = self._over.lasted_s(now_s) >= LONG_OVER_S["farms"]  # A doubt neither raises nor ends one.
-        self._over.note(now_s, flow.sure_kw - (0.0 if is_alarm else flow.carried_kw) > cap_kw)
+        over_s, heading_over_s = (
+            self._lasted_s(now_s, self.over_s),
+            self._lasted_s(now_s, self.heading_over_s),
+        )
+        doubt_kw = 0.0 if over_s >= LONG_OVER_S["farms"] else flow.carried_kw  # A doubt ends no alarm.
         running = self._running_mean(now_s, flow, cap_kw)
-        self._heading_over.note(now_s, bool(running and running.is_heading_over))
-        self._has_no_sum = False
+        self.over_s = over_s if flow.sure_kw - doubt_kw > cap_kw else None
+        self.heading_over_s = heading_over_s if running and running.is_heading_over else None
+        self.read_s, self._has_no_sum = now_s, False
 
     def recall(self, intervals: Intervals) -> None:
         """Take the meters' own mean of this interval so far, which includes time that no owner saw."""
-        self._recalled = IntervalMeans()
+        self.recalled = IntervalMeans()
         for interval, each in intervals.items():  # As with readings, the higher meter's is the measured mean.
-            self._recalled.add(interval, each._replace(mean_kw=each.most_kw))
+            self.recalled.add(interval, each._replace(mean_kw=each.most_kw))
 
     def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
-        interval, recalled = int(now_s // INTERVAL_S), self._recalled.intervals
+        interval, recalled = int(now_s // INTERVAL_S), self.recalled.intervals
         if interval in recalled:
-            self._recalled.note(now_s, flow, cap_kw, possible)
+            self.recalled.note(now_s, flow, cap_kw, possible)
         whole, read = recalled.get(interval), self.means.intervals.get(interval)
         if not whole:  # The interval has ended, or the clock was set back.
             recalled.clear()
@@ -109,7 +93,7 @@ class ConstraintLog:
 
     def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
         interval = int(now_s // INTERVAL_S)
-        so_far, whole = self.means.intervals.get(interval), self._recalled.intervals.get(interval)
+        so_far, whole = self.means.intervals.get(interval), self.recalled.intervals.get(interval)
         if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
             so_far = whole
         if not (flow and so_far):
@@ -122,21 +106,7 @@ class ConstraintLog:
             self.note(now_s, constraint, told, clock)
             self._has_no_sum = True
         elif self._has_no_sum:
-            self._over.end()
-            self._heading_over.end()
-
-    def inherit(self, now_s: float, intervals: Intervals, status: ConstraintStatus | None) -> None:
-        """Take over what the last owner measured."""
-        for interval, measured in sorted(intervals.items()):
-            self.means.add(interval, measured)
-        if status:
-            self._over.inherit(now_s, status.over_cap_s)
-            self._heading_over.inherit(now_s, status.heading_over_s)
-
-    @property
-    def is_over(self) -> bool:
-        """Whether the last reading was over the cap."""
-        return self._over.holds
+            self.over_s = self.heading_over_s = None
 
     def status(self, now_s: float, constraint: Constraint, flow: Flow | None) -> ConstraintStatus:
         """What is measured under the cap, with `flow` as its fresh reading."""
@@ -146,7 +116,7 @@ class ConstraintLog:
         mean = self._latest.mean_under(cap_kw) if is_noise else None
         verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, cap_kw)
         is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
-        last = self.means.intervals.get(int(max(self._over.read_s, 0.0) // INTERVAL_S) - 1)
+        last = self.means.intervals.get(int(max(self.read_s, 0.0) // INTERVAL_S) - 1)
         return ConstraintStatus(
             constraint.kind,
             constraint.branch_id,
@@ -159,11 +129,11 @@ class ConstraintLog:
             verdict=running.verdict if running and is_by_mean else verdict,
             last_verdict=last.verdict if last else "not_measured",
             doubt=flow.doubt if flow else "",
-            over_cap_s=self._over.lasted_s(now_s),
+            over_cap_s=self._lasted_s(now_s, self.over_s),
             interval_mean_kw=float(running.so_far.mean_kw) if running else None,
             projected_kw=running.projected_kw if running else None,
             projected_cap_kw=running.projected_cap_kw if running else None,
-            heading_over_s=self._heading_over.lasted_s(now_s),
+            heading_over_s=self._lasted_s(now_s, self.heading_over_s),
             verdict_on="mean" if is_by_mean else "flow",
             noise_kw=float(flow.noise_kw) if flow else 0.0,
         )

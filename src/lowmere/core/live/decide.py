@@ -1,32 +1,34 @@
-"""One tick's decision: the constraints, the loop's record and its leases go in, and the signals come out.
+"""One tick's decision: the constraints and the loop's record go in, and the signals come out.
 
     1. Each constraint is measured by its source, and its regulator gives a cut, an increment and a discharge.
     2. Farms get the tightest decision of the import caps above them, so each needs only one grant.
     3. An export cap is steered in the same way, after reserving for the charging that step 2 ends.
     4. Curtailment raises the import, so it is limited to what each import cap above a farm has room for.
 
-It does no I/O and reads no clock. It changes only the record and the leases that it is given.
+It does no I/O and reads no clock. It changes nothing but that record.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, Lease
 from lowmere.core.live.interface import Decision
-from lowmere.core.live.leases import Leases, Sent
 from lowmere.core.live.means import NOISE_SIGMAS
-from lowmere.core.live.meters import METERS_NEEDED, FeederMeters
+from lowmere.core.live.meters import METERS_NEEDED, FeederMeters, MeterReading
+from lowmere.core.live.record import ConstraintState, LoopState, Sent
 from lowmere.core.live.regulator import PERIOD_S, Measurement, aim_kw
-from lowmere.core.live.state import ConstraintState, LoopState
-from lowmere.core.live.status import IMPORT
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S, SumReading
 
 PAUSE_S = 2 * 3600.0  # after a lapse, if the allowances don't fit; a cut-off farm then keeps its share (P4)
 FULL = 0.95  # of the cap: above this the signal may be what holds batteries back, even from their own surplus
+LEAST_GAP_S = 2.0  # between signals, while the meters read over the cap
 GROSS = 2.0  # times an export cap: the export that a first cut is sized for, since neighbours use some of it
 
 
@@ -44,66 +46,74 @@ class Tick(NamedTuple):
     is_urgent: bool  # An order is ending all charging.
 
 
-def decide(
-    tick: Tick, constraints: Sequence[Constraint], state: LoopState, leases: Leases
-) -> list[tuple[Bools, Decision]]:
+class _Section(Struct):
+    """The farms whose lowest import cap is this one, and their signal."""
+
+    constraint: Constraint
+    own: Sent  # under that cap alone
+    farms: Bools
+    decision: Decision
+
+
+def is_signal_due(now_s: float, began_s: float, head: ConstraintState, reading: MeterReading | None) -> bool:
+    """With two meters: every PERIOD_S, and sooner while they read over the cap.
+
+    It waits a little for a second meter's reading of the same moment. A cut is followed early only once
+    the reading can show it, or if the draw has risen further.
+    """
+    sent = head.sent
+    waited_s = now_s - (sent.at_s if sent else began_s - 0.95 * PERIOD_S)
+    if not reading or 0 <= waited_s < LEAST_GAP_S:
+        return False
+    is_whole = reading.meters >= METERS_NEEDED and reading.newest_s - reading.oldest_s < LEAST_GAP_S
+    if not 0 <= waited_s < 0.95 * PERIOD_S + (0.0 if is_whole else LEAST_GAP_S):
+        return True
+    if not sent or head.log.over_s is None:
+        return False
+    is_news = not sent.decision.cut or reading.kw > sent.seen.draw_kw + 2 * sent.seen.noise_kw
+    return reading.oldest_s >= sent.at_s + sent.decision.response_s or (
+        is_news and sent.decision.discharge <= 0
+    )
+
+
+def decide(tick: Tick, constraints: Sequence[Constraint], state: LoopState) -> list[tuple[Bools, Decision]]:
     """The signals, each with the farms that may be sent it. No farm is in two. Parents must come first."""
-    imports = [each for each in constraints if not each.exporters]
-    is_steered = constraints[0].steered_kw > 0
-    for constraint in constraints[len(imports) :]:
-        is_steered |= constraint.steered_kw > 0
+    is_steered = np.logical_or.reduce([each.steered_kw > 0 for each in constraints if not each.parent])
     signalled = is_steered & tick.connected & ~tick.absent
-
-    farms: dict[str, Bools] = {}  # by the lowest constraint that they are under
-    decisions: dict[str, Decision] = {}
-    for constraint in imports:
-        name, parent = constraint.name, constraint.parent
-        farms[name] = signalled & constraint.members
-        if parent:
-            farms[parent] &= ~constraint.members
-            if parent not in decisions or tick.is_urgent or tick.absent[constraint.members].all():
-                continue
-        if own := _steer(tick, constraint, state, leases):
-            decisions[name] = _tighter_of(decisions[parent], own) if parent else own
-
-    for constraint in constraints[len(imports) :] if decisions else ():
-        if tick.charging:
-            leases.charging.note_sum(tick.charging)
-        for name, each in decisions.items():
-            leases.charging.note_signal(
-                tick.now_s, farms[name], 1.0 if tick.is_urgent else each.cut, each.increment
-            )
-        own, exporters = _steer(tick, constraint, state, leases), constraint.exporters
-        assert own and exporters
-        curtailed = signalled & (constraint.steered_kw > 0)
-        lease = _spared_at_the_head(tick, Lease(*own[:3]), curtailed, constraint, state, leases)
-        for name, each in decisions.items():
-            sent = leases.sent[name]
-            spared = (
-                lease if name == IMPORT else exporters.sparing(lease, farms[name], sent.seen, sent.cap_kw)
-            )
-            decisions[name] = each._replace(**spared._asdict())
-    return [(farms[name], decision) for name, decision in decisions.items()]
+    sections: dict[str, _Section] = {}
+    for constraint in (each for each in constraints if not each.exporters):
+        above = sections.get(constraint.parent)
+        if above:
+            above.farms &= ~constraint.members
+        if constraint.parent and (not above or tick.absent[constraint.members].all()):
+            continue
+        if own := _steer(tick, constraint, state):
+            decision = _tighter_of(above.decision, own.decision) if above else own.decision
+            sections[constraint.name] = _Section(constraint, own, signalled & constraint.members, decision)
+    for constraint in constraints:
+        if constraint.exporters and sections:
+            _add_export_leases(tick, constraint, state, signalled, sections.values())
+    return [(each.farms, each.decision) for each in sections.values()]
 
 
-def _steer(tick: Tick, constraint: Constraint, state: LoopState, leases: Leases) -> Decision | None:
+def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
     """What one constraint allows by itself, in its own direction; None if it has no fresh reading."""
     now_s, response_s, own = tick.now_s, tick.response_s, state.constraints[constraint.name]
-    cap_kw, ledger = _cap_to_keep_kw(tick, constraint, own), leases.ledger(now_s, constraint)
+    cap_kw, (ledger, charging) = _cap_to_keep_kw(tick, constraint, own), own.leases_at(now_s, constraint)
     seen = state.source(constraint, tick.is_metered).measure(now_s, constraint, cap_kw, ledger, response_s)
     if not seen:
         return None
     recipients = (tick.connected & ~tick.absent)[constraint.members] & (constraint.steered_kw > 0)
+    if tick.is_metered:
+        seen = seen._replace(battery_kw=float(constraint.steered_kw @ recipients))
     # Add a margin for clock error: assume that the misdated seconds ran at the cap.
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
     unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, cap_kw, state, tick.is_metered)
     seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s)
     if constraint.exporters:
-        seen = seen._replace(reserve_kw=seen.reserve_kw + leases.charging.ended_kw(seen.taken_s - response_s))
+        seen = seen._replace(reserve_kw=seen.reserve_kw + charging.ended_kw(seen.taken_s - response_s))
         parts = _regulate_export(tick, constraint.exporters, own, seen, cap_kw)
     else:
-        if tick.is_metered:
-            seen = seen._replace(battery_kw=float(constraint.steered_kw @ recipients))
         # A first cut is twice the excess, in case farms use only half of the room. A sum may show less.
         charging_kw = 2 * tick.charging.total_kw if tick.charging else math.inf
         sold_kw = min(constraint.sold_kw[slot_at(now_s)], charging_kw)
@@ -115,9 +125,9 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState, leases: Leases)
     decision = Decision(*parts, age_s, response_s, pause_s, releases_awards=True)
     if tick.is_metered and not constraint.exporters:
         decision = _with_meter_checks(now_s, decision, state.meters)
-    ledger.note(now_s, decision.increment, recipients, 0.0 if constraint.exporters else tick.late_s)
-    leases.sent[constraint.name] = Sent(now_s, decision, seen, cap_kw)
-    return decision
+    ledger.note(now_s, decision.increment, recipients, tick.late_s)
+    own.sent = Sent(now_s, decision, seen, cap_kw)
+    return own.sent
 
 
 def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) -> float:
@@ -185,17 +195,25 @@ def _regulate_export(
     return float(cut), float(increment), float(shed if own.sheds_in == interval else min(shed, 0.0))
 
 
-def _spared_at_the_head(
-    tick: Tick, lease: Lease, farms: Bools, constraint: Constraint, state: LoopState, leases: Leases
-) -> Lease:
-    """The lease within the feeder's import cap. Two meters may dispute whether the feeder imports at all."""
-    assert constraint.exporters
-    _, _, imported, cap_kw = leases.sent[IMPORT]
-    if tick.is_metered and (reading := state.meters.reading):
-        caps_kw = cap_kw, leases.sent[constraint.name].cap_kw
-        if (import_kw := state.dispute.import_kw(tick.now_s, reading, caps_kw, tick.response_s)) < reading.kw:
-            imported = imported._replace(draw_kw=import_kw)
-    lease = constraint.exporters.sparing(lease, farms, imported, cap_kw)
-    if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
-        state.meters.gain_check.give_up_test(tick.now_s)
-    return lease
+def _add_export_leases(
+    tick: Tick, constraint: Constraint, state: LoopState, signalled: Bools, sections: Collection[_Section]
+) -> None:
+    """Steps 3 and 4."""
+    now_s, (_, charging) = tick.now_s, state.constraints[constraint.name].leases_at(tick.now_s, constraint)
+    if tick.charging:
+        charging.note_sum(tick.charging)
+    for each in sections:
+        cut = 1.0 if tick.is_urgent else each.decision.cut
+        charging.note_signal(now_s, each.farms, cut, each.decision.increment)
+    own, exporters = _steer(tick, constraint, state), constraint.exporters
+    assert own and exporters
+    leases = {"": Lease(*own.decision[:3])}
+    for each in sections:
+        seen, cap_kw, above = each.own.seen, each.own.cap_kw, leases[each.constraint.parent]
+        if tick.is_metered and (reading := state.meters.reading):
+            import_kw = state.dispute.import_kw(now_s, reading, (cap_kw, own.cap_kw), tick.response_s)
+            seen = seen._replace(draw_kw=import_kw) if import_kw < reading.kw else seen
+        lease = exporters.sparing(above, signalled & each.constraint.members, seen, cap_kw)
+        leases[each.constraint.name], each.decision = lease, each.decision._replace(**lease._asdict())
+        if lease.export_cut:  # Curtailment would hide a probe's dip from the meters.
+            state.meters.gain_check.give_up_test(now_s)

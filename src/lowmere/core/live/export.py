@@ -17,6 +17,7 @@ from lowmere.core.limits.export import held_shares, hidden_export_kw, unleased_s
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
+from lowmere.core.live.meter_monitor import MOST_DRAW
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import NOT_COUNTED, SumReading
 
@@ -40,6 +41,8 @@ class Exporters:
         held, shares = held_shares(feeder, state), by_slot.max(0)
         self.steered_kw: Floats = farms.export_kw * [site.curtails for site in feeder.installed_sites]
         self.rating_kw = max(feeder.cap_kw, feeder.export_cap_kw or 0.0)
+        connections_kw = (1 + feeder.losses) * sum(site.connection_kw[1] for site in feeder.sites)
+        self.highest_kw = min(connections_kw, MOST_DRAW * self.rating_kw)  # while nothing measures it
         self.shared_kw, self._hidden_kw = float(held @ farms.export_kw), hidden_export_kw(feeder, farms)
         self._unleased_kw, self._is_needed = by_slot * farms.export_kw, by_slot > held
         self._absent_kw, self._above_share_kw = shares * farms.export_kw, (1 - shares) * farms.export_kw

@@ -9,7 +9,7 @@ import math
 from msgspec import Struct
 
 from lowmere.core.live.meters import MeterReading
-from lowmere.core.live.regulator import PERIOD_S, Owed
+from lowmere.core.live.regulator import PERIOD_S
 
 CLEAR_RISE = 0.1  # of the import cap: more than two meters' noise
 REFUTED_S = 3600.0
@@ -18,17 +18,7 @@ LATE_ANSWERS = 3  # signals for which meters may still tell of an excess that th
 STEPS, EASED_IN = 5, 30  # signals: in which hidden export is sought, and in which one such step is given back
 
 
-class ExportFindings(Struct, frozen=True, omit_defaults=True):
-    """What holds export down beyond the last reading, and so must outlive a change of owner."""
-
-    unlisted: dict[str, tuple[float, float]] = {}  # by checking meter: its `UnlistedExport`'s kW and seconds
-    sheds_in: int = -1  # the last interval in which the shares failed to hold the cap
-    exports_until_s: float = 0.0  # as in `SignDispute`
-    refuted_until_s: float = 0.0
-    owed: Owed = Owed()
-
-
-class SignDispute:
+class SignDispute(Struct, omit_defaults=True):
     """Settles whether the feeder imports or exports, when one meter says each and the import is over its cap.
 
     The import is believed, so solar is released. If both readings then grow, the flow is an export. That
@@ -36,9 +26,10 @@ class SignDispute:
     cuts made the readings grow instead, it is not tried again for an hour.
     """
 
-    def __init__(self) -> None:
-        self._least_gap_kw, self.exports_until_s = math.inf, 0.0
-        self._tried_at_kw, self.refuted_until_s = math.inf, 0.0
+    exports_until_s: float = 0.0
+    refuted_until_s: float = 0.0
+    least_gap_kw: float = math.inf
+    tried_at_kw: float = math.inf
 
     def import_kw(
         self, now_s: float, reading: MeterReading, caps_kw: tuple[float, float], response_s: float
@@ -46,18 +37,21 @@ class SignDispute:
         """The reading that curtailment must leave room for. The caps are on import and on export."""
         (import_cap_kw, export_cap_kw), gap_kw = caps_kw, reading.kw - reading.lowest_kw
         is_mirrored = reading.lowest_kw < 0 and abs(reading.kw + reading.lowest_kw) < CLEAR_RISE * gap_kw
+        self.exports_until_s = min(
+            self.exports_until_s, now_s + response_s + TRIAL_S
+        )  # if the clock went back
         if now_s < self.exports_until_s:
             is_shown = -reading.lowest_kw <= export_cap_kw and reading.lowest_kw < 0
-            self._tried_at_kw = math.inf if is_shown else self._tried_at_kw
+            self.tried_at_kw = math.inf if is_shown else self.tried_at_kw
         else:
-            if gap_kw > self._tried_at_kw:
+            if gap_kw > self.tried_at_kw:
                 self.refuted_until_s = now_s + REFUTED_S
             is_over = reading.kw > import_cap_kw and reading.lowest_kw < 0 and now_s >= self.refuted_until_s
-            self._least_gap_kw = min(self._least_gap_kw, gap_kw) if is_over else gap_kw
-            is_shown = is_over and is_mirrored and gap_kw > self._least_gap_kw + CLEAR_RISE * import_cap_kw
-            self._tried_at_kw = gap_kw + CLEAR_RISE * import_cap_kw if is_shown else math.inf
+            self.least_gap_kw = min(self.least_gap_kw, gap_kw) if is_over else gap_kw
+            is_shown = is_over and is_mirrored and gap_kw > self.least_gap_kw + CLEAR_RISE * import_cap_kw
+            self.tried_at_kw = gap_kw + CLEAR_RISE * import_cap_kw if is_shown else math.inf
         if is_shown:
-            self._least_gap_kw, self.exports_until_s = math.inf, now_s + response_s + TRIAL_S
+            self.least_gap_kw, self.exports_until_s = math.inf, now_s + response_s + TRIAL_S
         return reading.lowest_kw if self.is_export(now_s) else reading.kw
 
     def is_export(self, now_s: float) -> bool:
@@ -65,16 +59,16 @@ class SignDispute:
         return now_s < self.exports_until_s
 
 
-class UnlistedExport:
+class UnlistedExport(Struct, omit_defaults=True):
     """The export that a meter shows, and the live sum does not, such as that of a neighbour's panels.
 
     A meter reports none of it within the sum's reserve, and too little while the export moves. So its highest
     report is given up only slowly, and more is sought step by step while the meter reads over the cap.
     """
 
-    def __init__(self, kw: float = 0.0, lasted_s: float = 0.0) -> None:
-        self.kw, self._unshown = kw, 0  # and for how many signals the sum has been under the cap
-        self.lasted_s = lasted_s  # for which there has been clearly some, or none
+    kw: float = 0.0
+    lasted_s: float = 0.0  # for which there has been clearly some, or none
+    unshown: int = 0  # for how many signals the sum has been under the cap
 
     def note(
         self, is_over_cap: bool, is_shown: bool, beyond_kw: float, reserve_kw: float, clear_kw: float
@@ -83,11 +77,11 @@ class UnlistedExport:
 
         `beyond_kw` is what the meter reads beyond the sum. Two sound meters differ by under `clear_kw`.
         """
-        self._unshown = 0 if is_shown else self._unshown + 1
+        self.unshown = 0 if is_shown else self.unshown + 1
         # Only a meter that reads over the cap raises the estimate.
         beyond_kw = beyond_kw if is_over_cap else min(beyond_kw, self.kw)
         was_kw, step_kw, spare_kw = self.kw, reserve_kw / STEPS, self.kw - beyond_kw - reserve_kw
-        if is_over_cap and self._unshown > LATE_ANSWERS and spare_kw < 0:
+        if is_over_cap and self.unshown > LATE_ANSWERS and spare_kw < 0:
             self.kw += step_kw
         else:
             self.kw -= max(step_kw, spare_kw) / EASED_IN

@@ -49,13 +49,13 @@ class FarmsSum:
         self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
         self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
         connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
-        self._highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+        self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
 
     def worst_draw(self, slot: int) -> WorstDraw:
         """With every farm absent. A surge is at their connections, or at what any feeder can carry."""
         all_absent = reserve(self.bounds, np.ones(len(self.bounds.site_ids), bool), slot)
         lasting_kw = (1 + self.bounds.losses) * (all_absent.total_kw - all_absent.guard_kw)
-        return WorstDraw(self._highest_kw, min(lasting_kw, self._highest_kw))
+        return WorstDraw(self.highest_kw, min(lasting_kw, self.highest_kw))
 
     def _lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the farms that are present."""
@@ -94,7 +94,8 @@ class FarmsSum:
             unreserved_kw=unreserved_kw,
             lifted_kw=lifted_kw,
         )
-        export = draw.as_export(-reading.total_kw)
+        carried_kw = float((-low_kw).clip(0) @ (absent & is_counted))
+        export = Flow(-reading.total_kw, draw.bounds.mirrored(), doubt, seen.noise_kw, carried_kw)
         if false_kw > reading.total_kw - least_kw - false_kw:
             export = export._replace(doubt=_HIDDEN_EXPORT.format(false_kw))
         return draw, export

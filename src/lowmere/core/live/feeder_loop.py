@@ -17,24 +17,20 @@ from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import on_branch
+from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import Answer, Question
 from lowmere.core.live.constraint import Constraint, constraints_of, slot_at
 from lowmere.core.live.constraint_log import ClockDoubt, measured_before, with_gap
-from lowmere.core.live.decide import Tick, decide, gap_excess_kw_s
-from lowmere.core.live.export import GrantedCharging
-from lowmere.core.live.export_meters import ExportFindings, UnlistedExport
+from lowmere.core.live.decide import Tick, decide, gap_excess_kw_s, is_signal_due
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews, SentToShares
-from lowmere.core.live.leases import Leases, is_signal_due
-from lowmere.core.live.ledger import Ledger
 from lowmere.core.live.means import KEPT_INTERVALS, Flow, Intervals
 from lowmere.core.live.meter_monitor import IMPOSSIBLE
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED, MeterFindings
-from lowmere.core.live.record import Handover
-from lowmere.core.live.regulator import PERIOD_S, Regulator, make_up_s
+from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED
+from lowmere.core.live.record import ConstraintState, Handover, LoopState, Sent
+from lowmere.core.live.regulator import PERIOD_S, make_up_s
 from lowmere.core.live.response_time import ResponseTimes
-from lowmere.core.live.state import ConstraintState, LoopState
-from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, LiveStatus
+from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
 from lowmere.core.secagg.live.values import TICK_S, Quantity, Ranges, SumReading
 
 BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
@@ -47,7 +43,7 @@ class FeederLoop:
     """Measures the flow under each of a feeder's caps, keeps its interval means, and decides the signals."""
 
     def __init__(self) -> None:
-        self.state, self._leases, self.responses = LoopState(), Leases(), ResponseTimes()
+        self.state, self.responses, self._beyond = LoopState(), ResponseTimes(), FarmsBeyond()
         self.constraints = constraints_of(_NO_FEEDER, b"")
         self.site_ids: tuple[str, ...] = ()  # the installed sites, in the order of every array by farm
         self.meters_branch: Mapping[str, str] = {}  # by enrolled meter; empty for one at the feeder's head
@@ -57,7 +53,7 @@ class FeederLoop:
         self._ranges: dict[Quantity, Ranges] = {}
         self._clock = ClockDoubt()
         self._has_new_reading = False
-        self._began_s, self._ticked_s = math.inf, -math.inf
+        self._began_s, self._known_s = math.inf, -math.inf  # the second: at the last reading
         self._fit_state()
 
     # What it is told.
@@ -75,26 +71,21 @@ class FeederLoop:
         if (was, merge_state) != (self._feeder, self._merge_state):
             self._follow_roster(was, self._feeder)
         self.constraints = [each.under(self._caps.outlook) for each in self.constraints]
-        if EXPORT in self._leases.sent and any(isinstance(each, SentToShares) for each in news):
-            self.is_urgent = self._has_new_reading = True
+        if any(isinstance(each, SentToShares) for each in news):
+            self.is_urgent = any(each.side < 0 and own.sent for each, own in self._measured_at(""))
 
     def _follow_roster(self, was: Feeder, feeder: Feeder) -> None:
         """Work out the constraints again. Leases and sums over other farms or batteries no longer count."""
         last = {each.name: each.farms for each in self.constraints}
-        self.constraints, leases = constraints_of(feeder, self._merge_state), self._leases
+        self.constraints = constraints_of(feeder, self._merge_state)
         self._fit_state()
-        kept = {each.name for each in self.constraints if each.farms == last.get(each.name)}
-        leases.ledgers = {name: each for name, each in leases.ledgers.items() if name in kept}
-        leases.sent = {name: each for name, each in leases.sent.items() if name != EXPORT or name in kept}
-        if not kept >= {IMPORT, EXPORT}:
-            leases.charging = GrantedCharging(self._head.steered_kw)
-        for each in self._imports:
-            if each.name not in kept or (not each.parent and was.sections != feeder.sections):
+        for each in self.constraints:
+            if each.farms != last.get(each.name):
+                self.state.constraints[each.name].leases = None
+            if each.side > 0 and (each.farms != last.get(each.name) or was.sections != feeder.sections):
                 self.state.sums[each.branch_id].reading = None
-        bounds, sections = (
-            self._head.sums.bounds,
-            np.array(feeder.sections if feeder.branches else (), np.int64),
-        )
+        bounds = self._head.sums.bounds
+        sections = np.array(feeder.sections if feeder.branches else (), np.int64)
         self.site_ids = bounds.site_ids
         self._ranges = {
             Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw)._replace(sections=sections),
@@ -109,49 +100,39 @@ class FeederLoop:
 
     def _fit_state(self) -> None:
         """Give the record a part for each constraint, and drop what it has of revoked meters."""
-        state = self.state
-        state.sums = {
-            each.branch_id: state.sums.get(each.branch_id) or CheckedSum() for each in self._imports
-        }
+        state, places = self.state, [each.branch_id for each in self.constraints]
+        state.sums = {branch_id: state.sums.get(branch_id) or CheckedSum() for branch_id in places}
         for each in self.constraints:
             state.constraints.setdefault(each.name, ConstraintState())
-            state.sums[each.branch_id].keep_only(self._meters_of(each))
-        state.meters.enrol(self._meters_of(self._head))
+        for branch_id, summed in state.sums.items():
+            summed.enrol([meter_id for meter_id, place in self.meters_branch.items() if place == branch_id])
+        state.meters.enrol(state.sums[""].meter_ids)
 
     def begin(self, now_s: float) -> None:
         """Note that it is in charge from now on, so that a lack of readings is told in time."""
         self._began_s = min(self._began_s, now_s)
-        self._leases.ledger(now_s, self._head)
+        for each in self.constraints:
+            self.state.constraints[each.name].leases_at(now_s, each)
 
     def doubt_clock(self, error_s: float, is_witnessed: bool = True) -> None:
         """Take by how much the owner's clock may be out, either way. With no witness, it proves nothing."""
         self._clock = ClockDoubt(error_s, is_witnessed)
 
     def inherit(self, now_s: float, last: Handover) -> None:
-        """Take over what the last owner measured and found. Call it once, after `follow` and `enrol`."""
-        state, statuses = self.state, {each.name: each for each in last.status.constraints}
-        for name, intervals in sorted(last.intervals.items()):
-            if max(intervals, default=-math.inf) >= now_s // INTERVAL_S - KEPT_INTERVALS:
-                state.constraints.setdefault(name, ConstraintState())
-        for name, own in state.constraints.items():
-            own.log.inherit(now_s, last.intervals.get(name, {}), statuses.get(name))
-            own.regulator.inherit(now_s, last.intervals.get(name, {}))
-        for each in self.constraints:
-            own, summed = state.constraints[each.name], state.sums[each.branch_id]
-            found = last.findings.get(each.name, MeterFindings())
-            own.regulator.inherit_owed(now_s, last.export.owed if each.exporters else found.owed)
-            if each.exporters:
-                summed.unlisted = {name: UnlistedExport(*kw) for name, kw in last.export.unlisted.items()}
-                own.sheds_in, state.dispute.exports_until_s = (
-                    last.export.sheds_in,
-                    last.export.exports_until_s,
-                )
-                state.dispute.refuted_until_s = last.export.refuted_until_s
-            else:
-                summed.checking.inherit(now_s, found, self._meters_of(each))
-                summed.recall.metered_since_s, summed.recall.gaps = found.metered_since_s, found.gaps
-        state.meters.inherit(now_s, last.status.meters, last.findings.get(IMPORT, MeterFindings()))
+        """Take over the last owner's record. Call it once, after `follow` and `enrol`."""
+        self.state, names = last.state.saved(), {each.name for each in self.constraints}
+        for name, intervals in self.state.intervals.items():
+            if name not in names and max(intervals, default=0) < now_s // INTERVAL_S - KEPT_INTERVALS:
+                del self.state.constraints[name]
         self._fit_state()
+        self._restart(now_s)
+
+    def _restart(self, now_s: float) -> None:
+        """Go on from the record with leases at their worst: as a new owner, or if the clock went back."""
+        for own in self.state.constraints.values():
+            own.leases, own.log.read_s = None, now_s
+            own.regulator.catch_up(now_s, own.log.means.intervals)
+        self.begin(now_s)
 
     # Readings.
 
@@ -159,6 +140,7 @@ class FeederLoop:
         """Take a meter's reading, import positive. It is dropped unless the feeder `is_metered`."""
         meters = self.state.meters
         if self.is_metered and meter_id in meters.enrolled:
+            self._note_time(now_s)
             period_s = meters.silence_s(now_s, meter_id)
             meters.read(now_s, meter_id, measured_s, kw, self._head.nominal_kw)
             if meters.reading:
@@ -185,7 +167,7 @@ class FeederLoop:
             recalled = recall.intervals(
                 so_far.cap_kw if so_far else constraint.cap_kw(now_s), constraint.side
             )
-            own.regulator.inherit(now_s, recalled)
+            own.regulator.catch_up(now_s, recalled)
             own.log.recall(recalled)
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
@@ -199,16 +181,17 @@ class FeederLoop:
         sections = self._ranges[Quantity.DRAW].sections
         if len(reading.sections_kw) != int(sections.max(initial=-1)) + 1:
             return
+        self._note_time(now_s)
         if self.is_metered:
             self.state.sums[""].reading = reading
             self.state.meters.note_charging(reading)
             self._check_meters(now_s)
             return
-        self.state.beyond.note(now_s, self.site_ids, reading)
+        self._beyond.note(now_s, self.site_ids, reading)
         for section, each in enumerate(self._imports):
             if not (section and reading.absent[each.members].all()):
                 own = reading.of_section(section, np.flatnonzero(each.members)) if section else reading
-                ledger = self._leases.ledgers.get(each.name) or Ledger(now_s, each.steered_kw)
+                ledger, _ = self.state.constraints[each.name].leases_at(now_s, each)
                 self.state.sums[each.branch_id].read(now_s, own, each, ledger, self.responses.allowed_s)
                 self._log_reading(now_s, each.branch_id)
 
@@ -222,6 +205,11 @@ class FeederLoop:
             if not self._flow(now_s, each):
                 told = summed.checking.checked(now_s, Flow(0.0, each.possible), each.cap_kw(now_s), each.side)
                 own.log.note_with_no_sum(now_s, each, told, self._clock)
+
+    def _note_time(self, now_s: float) -> None:
+        if now_s < self._known_s:
+            self._restart(now_s)
+        self._known_s = now_s
 
     def _log_reading(self, now_s: float, branch_id: str, period_s: float = 0.0) -> None:
         self._has_new_reading = True
@@ -263,23 +251,16 @@ class FeederLoop:
 
     def is_due(self, now_s: float) -> bool:
         """Whether it is time for a signal by the meters."""
-        sent, is_over = self._leases.sent.get(IMPORT), self.state.constraints[IMPORT].log.is_over
-        return is_signal_due(now_s, self._began_s, sent, self.state.meters.reading, is_over)
+        return is_signal_due(now_s, self._began_s, self.state.constraints[IMPORT], self.state.meters.reading)
 
     def decisions(self, now_s: float, connected: Bools | None = None) -> list[tuple[Bools, Decision]]:
         """The next signals, each with the farms that may be sent it. There are none with no new reading.
 
         `connected` are the farms that can be sent one, and by default all.
         """
-        if now_s < self._ticked_s:  # The clock was set back, so nothing that is dated still holds.
-            self._leases.ledgers, self._began_s, self.state.dispute.exports_until_s = {}, now_s, 0.0
-            self._leases.charging = GrantedCharging(self._head.steered_kw)
-            for own in self.state.constraints.values():
-                own.regulator = Regulator()
-                own.regulator.inherit(now_s, own.log.means.intervals)
         self.begin(now_s)
-        has_new_reading, self._has_new_reading, self._ticked_s = self._has_new_reading, False, now_s
-        if not has_new_reading:
+        has_new_reading, self._has_new_reading = self._has_new_reading, False
+        if not (has_new_reading or self.is_urgent):
             return []
         summed, is_metered = self.state.sums[""].fresh(now_s, self.quantity), self.is_metered
         connected = self._head.members if connected is None else connected
@@ -288,14 +269,14 @@ class FeederLoop:
         tick = Tick(
             now_s, connected, absent, is_metered, summed if is_metered else None, *delays_s, self.is_urgent
         )
-        signals = decide(tick, self.constraints, self.state, self._leases)
+        signals = decide(tick, self.constraints, self.state)
         self.is_urgent &= not signals
         return signals
 
     def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[Question, float]]:
         """For the head and each branch with meters: their question, and its total in this sum."""
         for each in self._checked if reading is self.state.sums[""].reading else ():
-            summed, sent = self.state.sums[each.branch_id], self._leases.sent.get(each.name)
+            summed, sent = self.state.sums[each.branch_id], self.state.constraints[each.name].sent
             if summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
                 least_kw = summed.flows[1].bounds_alone.least
                 asked = summed.checking.about_sum(now_s, self._question(now_s, each), sent.seen, least_kw)
@@ -324,42 +305,18 @@ class FeederLoop:
 
     def handover(self, now_s: float) -> Handover:
         """All that the operator is shown, and that the next owner must go on from."""
-        state, findings, export = self.state, {}, ExportFindings()
-        for each in self.constraints:
-            own, summed = state.constraints[each.name], state.sums[each.branch_id]
-            if each.exporters:
-                unlisted = {
-                    name: (float(one.kw), float(one.lasted_s)) for name, one in summed.unlisted.items()
-                }
-                disputed_s = float(state.dispute.exports_until_s), float(state.dispute.refuted_until_s)
-                export = ExportFindings(unlisted, own.sheds_in, *disputed_s, own.regulator.owed)
-                continue
-            findings[each.name] = replace(
-                MeterFindings() if each.parent else state.meters.findings,
-                objected_s=summed.checking.objected_s,
-                excesses=summed.checking.excesses,
-                shortfalls=summed.checking.shortfalls,
-                owed=own.regulator.owed,
-                confirmed=summed.checking.confirmed,
-                metered_since_s=summed.recall.metered_since_s,
-                gaps=summed.recall.gaps,
-            )
-        intervals = {name: own.log.means.intervals for name, own in state.constraints.items()}
-        return Handover(self.status(now_s), intervals, findings, export)
+        return Handover(self.status(now_s), self.state.saved())
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of the round that began in interval `now`."""
-        latest_s = max(self._ticked_s, self.state.meters.arrived_s, now * INTERVAL_S)
-        intervals = {name: own.log.means.intervals for name, own in self.state.constraints.items()}
-        return measured_before(now, intervals, tuple(self._alarms(latest_s, self._head)))
+        alarms = self._alarms(max(self._known_s, now * INTERVAL_S), self._head)
+        return measured_before(now, self.state.intervals, tuple(alarms))
 
     def status(self, now_s: float) -> LiveStatus:
         """The flow under each cap, the last signal and the meters' faults, as of `now_s`."""
-        for each in self._imports[1:]:
-            self._leases.ledger(now_s, each)
         state, head, is_metered = self.state, self._head, self.is_metered
         constraints = tuple(self._status_of(now_s, each) for each in self.constraints)
-        sent, summed = self._leases.lately_sent(now_s, IMPORT, SIGNAL_SHOWN_S), state.sums[""].reading
+        sent, summed = self._shown(now_s, head), state.sums[""].reading
         why = "no meter has a usable reading" if is_metered else "the farms' live sum gives no reading"
         own, so_far = constraints[0], self.intervals.get(int(now_s // INTERVAL_S))
         taken_s = (
@@ -375,7 +332,7 @@ class FeederLoop:
             cap_kw=own.cap_kw,
             why_no_signal="" if sent else why,
             meters=state.meters.faults(now_s) if is_metered else {},
-            alarms=(*alarms, *(() if is_metered else state.beyond.alarms(self._feeder.overruled))),
+            alarms=(*alarms, *(() if is_metered else self._beyond.alarms(self._feeder.overruled))),
             is_doubted=state.meters.gain_check.gain < 1,
             over_cap_s=own.over_cap_s,
             response_s=self.responses.allowed_s,
@@ -393,17 +350,21 @@ class FeederLoop:
             constraints=constraints,
         )
 
+    def _shown(self, now_s: float, constraint: Constraint) -> Sent | None:
+        sent = self.state.constraints[constraint.name].sent
+        return sent if sent and 0 <= now_s - sent.at_s <= SIGNAL_SHOWN_S else None
+
     def _status_of(self, now_s: float, constraint: Constraint) -> ConstraintStatus:
         summed, flow = self.state.sums[constraint.branch_id], self._flow(now_s, constraint)
         status = self.state.constraints[constraint.name].log.status(now_s, constraint, flow)
         if not (self.is_metered or summed.checking.over_cap(now_s, status.cap_kw, constraint.side)):
             status = replace(status, source="farms")
-        if sent := self._leases.lately_sent(now_s, constraint.name, SIGNAL_SHOWN_S):
+        if sent := self._shown(now_s, constraint):
             is_full = flow and flow.kw + sent.seen.reserve_kw > (1 - BINDS_UNDER) * status.cap_kw
             binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
             status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))
-        if constraint.side > 0 and (unmeasured_s := summed.recall.unmeasured_s(now_s)):
-            status = with_gap(status, unmeasured_s, constraint.sums.worst_draw(slot_at(now_s)).surge_kw)
+        if unmeasured_s := summed.recall.unmeasured_s(now_s):
+            status = with_gap(status, unmeasured_s, (constraint.exporters or constraint.sums).highest_kw)
             if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, self.state, self.is_metered):
                 held_back_kw = min(excess_kw_s / make_up_s(now_s, self.responses.allowed_s), status.cap_kw)
                 status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
@@ -418,7 +379,7 @@ class FeederLoop:
             if not self._feeder.branches:
                 text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
                 found.append(Alarm(AlarmKind.SECOND_METER_MISSING, text))
-            found += summed.checking.alarms(self._meters_of(constraint))
+            found += summed.checking.alarms(summed.meter_ids)
         found += (
             summed.export_alarms() if summed.fresh(now_s) and self._feeder.export_cap_kw is not None else ()
         )
@@ -457,7 +418,9 @@ class FeederLoop:
 
     def _is_checked(self, constraint: Constraint) -> bool:
         """Whether meters check its sum."""
-        has_meters = self._meters_of(constraint) and (constraint.branch_id or self._feeder.metered)
+        has_meters = self.state.sums[constraint.branch_id].meter_ids and (
+            constraint.branch_id or self._feeder.metered
+        )
         return bool(has_meters and constraint.nominal_kw and not self.is_metered)
 
     def _measured_at(self, branch_id: str) -> list[tuple[Constraint, ConstraintState]]:
@@ -466,9 +429,6 @@ class FeederLoop:
             for each in self.constraints
             if each.branch_id == branch_id
         ]
-
-    def _meters_of(self, constraint: Constraint) -> list[str]:
-        return [meter_id for meter_id, place in self.meters_branch.items() if place == constraint.branch_id]
 
     def _flow(self, now_s: float, constraint: Constraint) -> Flow | None:
         return self.state.source(constraint, self.is_metered).flow(now_s, constraint)

@@ -15,10 +15,10 @@ journal/decisions/error-bounds-of-the-gain-check.md has the trials.
 """
 
 import math
-from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.live.gain_estimate import Estimate, Probe
@@ -84,20 +84,21 @@ class _Test:
         return Estimate.of(self.probes).sigmas_under(gain) if self.probes else 0.0
 
 
-class GainCheck:
+class GainCheck(Struct, dict=True, omit_defaults=True):
     """The gain that a feeder's meters are taken to have, and the tests that find it."""
 
-    def __init__(self) -> None:
-        self.finding: GainFinding | None = None  # while they are taken to read low
-        self.test_in_s = TEST_EVERY_S  # of a full feeder, until the next test; 0 or less during one
-        self._probes: deque[Probe] = deque(maxlen=POOLS[-1])
+    finding: GainFinding | None = None  # while they are taken to read low
+    test_in_s: float = TEST_EVERY_S  # of a full feeder, until the next test; 0 or less during one
+    tested_s: float = -math.inf
+    probes: list[Probe] = []  # the latest
+    drift: float = FIRST_DRIFT  # the standard deviation of the meters less the sum, over DRIFT_TICKS
+    drift_ticks: int = DRIFT_TICKS  # that it is the mean of. The first guess counts as this many.
+
+    def __post_init__(self) -> None:
         self._battery_kw: Floats = np.zeros(1)  # by farm
         self._last: Pair | None = None
         self._level: Pair | None = None  # the last that the next one found steady
-        self._drift = FIRST_DRIFT  # the standard deviation of the meters less the sum, over DRIFT_TICKS
-        self._drift_ticks = DRIFT_TICKS  # that it is the mean of. The first guess counts as this many.
         self._test: _Test | None = None
-        self._tested_s = -math.inf
 
     @property
     def gain(self) -> float:
@@ -130,12 +131,6 @@ class GainCheck:
         """Whether a cut has been sent and has yet to show, so that no increment may undo it."""
         return bool(self._test and self._test.cut)
 
-    def inherit(self, finding: GainFinding) -> None:
-        """Go on from the last owner's finding, which only new probes can undo."""
-        gain, error, dip_kw = finding[:3]
-        self.finding, self._tested_s, sigma_kw = finding, finding.tested_s, error * dip_kw
-        self._probes.appendleft(Probe(gain * dip_kw, dip_kw, sigma_kw, dip_kw / sigma_kw**2))
-
     def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
         """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
         found, test = self.finding, self._test
@@ -162,7 +157,7 @@ class GainCheck:
 
     def retest_hourly(self, now_s: float) -> None:
         """Start a test, unless one has ended within RETEST_S."""
-        if not 0 <= now_s - self._tested_s < RETEST_S:
+        if not 0 <= now_s - self.tested_s < RETEST_S:
             self._test = self._test or _Test(not self.finding)
 
     def give_up_test(self, now_s: float) -> None:
@@ -172,10 +167,10 @@ class GainCheck:
 
     def restart_test(self) -> None:
         """Forget the drift, and the probes of any test under way, whose pairs were not of one moment."""
-        self._drift_ticks = DRIFT_TICKS
+        self.drift_ticks = DRIFT_TICKS
         if self._test:
-            for _ in self._test.probes[-len(self._probes) :]:
-                self._probes.pop()
+            for _ in self._test.probes[-len(self.probes) :]:
+                self.probes.pop()
             self._test = _Test(self._test.is_first, self._test.is_routine)
 
     def note(self, now_s: float, pair: Pair, battery_kw: Floats, cap_kw: float) -> None:
@@ -209,7 +204,7 @@ class GainCheck:
         # From a tick before the jump to a tick after it, since meters and farms are not read at one instant.
         level, self._level = self._level, last
         if level and not (self._test or self.is_gross):
-            is_rested = not 0 <= now_s - self._tested_s < REST_S
+            is_rested = not 0 <= now_s - self.tested_s < REST_S
             if self._is_suspect(level, last, pair, sigma_kw) and is_full and can_probe and is_rested:
                 shown = (pair.meter_kw - level.meter_kw) / (reading.total_kw - level.batteries.total_kw)
                 self._test, self.test_in_s = _Test(not self.finding, is_routine=shown > 1), 0.0
@@ -217,13 +212,13 @@ class GainCheck:
     def _learn_drift(self, moved_kw: float, reading: SumReading, cap_kw: float) -> None:
         """Take one tick's change in the meters less the sum. The sum's noise does not add up over ticks."""
         variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / cap_kw**2
-        self._drift_ticks = min(self._drift_ticks + 1, DRIFT_MEMORY)
-        variance = self._drift**2 + (variance - self._drift**2) / self._drift_ticks
-        self._drift = math.sqrt(max(variance, LEAST_DRIFT**2))
+        self.drift_ticks = min(self.drift_ticks + 1, DRIFT_MEMORY)
+        variance = self.drift**2 + (variance - self.drift**2) / self.drift_ticks
+        self.drift = math.sqrt(max(variance, LEAST_DRIFT**2))
 
     def _jump_sigma_kw(self, reading: SumReading, cap_kw: float, span_s: float) -> float:
         """The standard deviation of a change in the meters less the sum. Load drifts as a random walk."""
-        drift_kw = self._drift * cap_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
+        drift_kw = self.drift * cap_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
         return math.hypot(math.sqrt(2) * reading.noise_kw, drift_kw)
 
     def _is_suspect(self, before: Pair, landed: Pair, after: Pair, sigma_kw: float) -> bool:
@@ -237,14 +232,14 @@ class GainCheck:
         # The level after the jump is the mean of two ticks here, since one sum's noise can hide a hint.
         start_kw, *ends_kw = (each.batteries.total_kw - each.meter_kw for each in (before, landed, after))
         hint_kw = (sum(ends_kw) / 2 - start_kw) * math.copysign(1.0, jump_kw)
-        if not self._probes and hint_kw > HINT_SIGMAS * sigma_kw:
+        if not self.probes and hint_kw > HINT_SIGMAS * sigma_kw:
             return True  # Nothing has yet shown these meters to be sound, and one probe can.
         if abs(missed) <= 1 - GROSS_GAIN:
             if abs(jump_kw) >= TELLING_SIGMAS * sigma_kw:
                 self.test_in_s = self._patience_s
             return False
         # Discharge that ends with the jump can hide an error, so meters that were never tested are now.
-        return (missed if self._probes else abs(missed)) * jump_kw > SUSPECT_SIGMAS * sigma_kw
+        return (missed if self.probes else abs(missed)) * jump_kw > SUSPECT_SIGMAS * sigma_kw
 
     def _go_on(
         self, now_s: float, test: _Test, pair: Pair, cap_kw: float, is_steady: bool, can_probe: bool
@@ -272,7 +267,7 @@ class GainCheck:
             was_gross = self.is_gross
             if probe := self._probe(test.pairs[0], test.pairs[1], pair, test.expected_kw, cap_kw):
                 test.probes.append(probe)
-                self._probes.append(probe)
+                self.probes = [*self.probes, probe][-POOLS[-1] :]
                 if pair.is_matched:
                     self._judge(now_s, test)
             # A test may wait for charging to return, but not while it suspends a correction.
@@ -314,18 +309,17 @@ class GainCheck:
 
     def _worst_run(self, fewest: int) -> Estimate | None:
         """The run of latest probes that most surely shows an error."""
-        probes = list(self._probes)
-        runs = [Estimate.of(probes[-count:]) for count in POOLS if len(probes) >= fewest]
+        runs = [Estimate.of(self.probes[-count:]) for count in POOLS if len(self.probes) >= fewest]
         return max(runs, key=lambda run: run.sigmas_under(SOUND_GAIN), default=None)
 
     def _judge(self, now_s: float, test: _Test) -> None:
         """Make, renew or end the finding, after a probe of this test."""
-        last, latest = self.finding, list(self._probes)[-2:]
+        last, latest = self.finding, self.probes[-2:]
         seem_mended = [Estimate.of([i]).sigmas_under(self._believed) < -SUSPECT_SIGMAS for i in latest]
         if last and seem_mended[-1]:
             if not all(seem_mended):  # Load may have fallen during one probe.
                 return
-            self._probes = deque(latest, POOLS[-1])
+            self.probes = latest
         worst, self.finding = self._worst_run(1 if last else POOLS[0]), None
         if not worst or worst.sigmas_under(SOUND_GAIN) <= (SURPRISE_SIGMAS if last else FOUND_SIGMAS):
             return
@@ -355,4 +349,4 @@ class GainCheck:
         return bool(self._battery_kw @ (one.batteries.absent != other.batteries.absent) < abs(jump_kw) / 10)
 
     def _end_test(self, now_s: float) -> None:
-        self._test, self._tested_s, self.test_in_s = None, now_s, self._patience_s
+        self._test, self.tested_s, self.test_in_s = None, now_s, self._patience_s

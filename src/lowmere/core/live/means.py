@@ -4,6 +4,8 @@ import math
 from collections import deque
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
@@ -38,10 +40,6 @@ class Flow(NamedTuple):
     def bounds_alone(self) -> Bounded:
         """The bounds by this one reading, whose noise no others even out."""
         return self.bounds.widened(NOISE_SIGMAS * self.noise_kw, NOISE_SIGMAS * self.noise_kw)
-
-    def as_export(self, kw: float) -> "Flow":
-        """The export that this draw stands for, if that is measured as `kw`."""
-        return Flow(kw, self.bounds.mirrored(), self.doubt, self.noise_kw)
 
 
 class MeasuredInterval(NamedTuple):
@@ -145,11 +143,12 @@ def interval_verdict(bounds: Bounded, cap_kw: float, covered_s: float) -> Verdic
     return "not_measured" if verdict == "under" else "may_be_over"
 
 
-class IntervalMeans:
+class IntervalMeans(Struct, dict=True, omit_defaults=True):
     """Integrates a flow and its bounds over each interval."""
 
-    def __init__(self) -> None:
-        self.intervals: Intervals = {}
+    intervals: Intervals = {}
+
+    def __post_init__(self) -> None:
         self._last_s, self._last, self._last_cap_kw = -math.inf, Flow(0.0, Bounded(0.0, 0.0)), 0.0
 
     def note(

@@ -12,10 +12,13 @@ import math
 from collections import deque
 from itertools import pairwise
 
+from msgspec import Struct, field
+
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 MOST_TICKS = 12
 LEAD_TICKS = 3  # Sound meters can be this far ahead of the sum.
+DELAYS = range(-LEAD_TICKS, MOST_TICKS + 1)
 LEAST_MOVE = 0.02  # of the cap: a smaller change is mostly noise
 PLAIN_MOVE = 0.1  # of the cap: a larger change counts no more, since load may match it by chance
 LEAST_SCORE = 3.0  # in such changes
@@ -23,27 +26,28 @@ CLEARING_SCORE = 0.5  # with no delay: what a probe of half the charging gives
 FADE = 0.98  # of the scores, at each tick
 
 
-class MeterLag:
+class MeterLag(Struct, dict=True, omit_defaults=True):
     """The hidden delay that a feeder's meters are taken to have."""
 
-    def __init__(self) -> None:
-        self._ticks = 0
-        # By delay; negative if the meters move the other way.
-        self._scores = dict.fromkeys(range(-LEAD_TICKS, MOST_TICKS + 1), 0.0)
+    ticks: int = 0
+    # By delay; negative if the meters move the other way.
+    scores: dict[int, float] = field(default_factory=lambda: dict.fromkeys(DELAYS, 0.0))
+    scored_tick: int = 0
+
+    def __post_init__(self) -> None:
         self._sums: deque[SumReading] = deque(maxlen=MOST_TICKS + 2)  # newest first, with no tick missing
         self._meter_kw: deque[float] = deque(maxlen=LEAD_TICKS + 2)  # at the same ticks
-        self._scored_tick = 0
 
     @property
     def hidden_s(self) -> float:
         """By how much the meters' readings are older than they say."""
-        return self._ticks * TICK_S
+        return self.ticks * TICK_S
 
     @property
     def allowed_s(self) -> float:
         """The delay that the loop allows for. It rounds up, since a few seconds too little make it swing."""
-        behind = self._scores[1] - max(self._scores[-1], 0.0)
-        return self.hidden_s + TICK_S * bool(self._ticks or behind > max(1.0, self._scores[0] / 3))
+        behind = self.scores[1] - max(self.scores[-1], 0.0)
+        return self.hidden_s + TICK_S * bool(self.ticks or behind > max(1.0, self.scores[0] / 3))
 
     @property
     def is_in_doubt(self) -> bool:
@@ -52,16 +56,7 @@ class MeterLag:
 
     def spread(self, cut: float) -> float:
         """The cut that compounds to this one, when every signal repeats it until the meters show it."""
-        return float(1 - (1 - cut) ** (1 / (1 + self._ticks))) if self._ticks else cut
-
-    def inherit(self, hidden_s: float) -> None:
-        """Go on from the delay that the last owner had found."""
-        if ticks := min(round(hidden_s / TICK_S), MOST_TICKS):
-            self._ticks, self._scores[ticks] = ticks, LEAST_SCORE
-
-    def inherit_rounding(self) -> None:
-        """Go on allowing for one tick, which the last owner had found too little to report."""
-        self._scores[1] = LEAST_SCORE
+        return float(1 - (1 - cut) ** (1 / (1 + self.ticks))) if self.ticks else cut
 
     def match(self, reading: SumReading, meter_kw: float, cap_kw: float) -> SumReading | None:
         """Take a tick's sum and the meters' reading. Returns the sum of the moment that the meters show."""
@@ -76,27 +71,27 @@ class MeterLag:
             charges = [(later.total_kw - earlier.total_kw) / cap_kw for later, earlier in pairwise(sums)]
             self._score(reading.tick, moves, charges)
             self._judge()
-        return sums[self._ticks] if self._ticks < len(sums) else None
+        return sums[self.ticks] if self.ticks < len(sums) else None
 
     def _score(self, tick: int, moves: list[float], charges: list[float]) -> None:
         """Add what the newest change of each has in common with the other's changes, newest first."""
-        fade, self._scored_tick = FADE ** abs(tick - self._scored_tick), tick
-        self._scores = {ticks: fade * score for ticks, score in self._scores.items()}
+        fade, self.scored_tick = FADE ** abs(tick - self.scored_tick), tick
+        self.scores = {ticks: fade * score for ticks, score in self.scores.items()}
         for ticks in range(1 - len(moves), len(charges)):
             moved, charged = moves[max(-ticks, 0)], charges[max(ticks, 0)]
             if abs(moved) > LEAST_MOVE:
                 common = min(abs(moved), abs(charged), PLAIN_MOVE) / PLAIN_MOVE
-                self._scores[ticks] += math.copysign(common**2, moved * charged)
+                self.scores[ticks] += math.copysign(common**2, moved * charged)
 
     @property
     def _believed(self) -> range:
         """The delay with its neighbours; or with no delay, the leads."""
-        ticks = self._ticks
+        ticks = self.ticks
         return range(max(ticks - 1, 1), min(ticks + 1, MOST_TICKS) + 1) if ticks else range(-LEAD_TICKS, 1)
 
     def _stands_out(self, least_score: float) -> int | None:
         """The best delay, if it has this score and clearly beats the one that is believed. A lead is 0."""
-        scores = self._scores
+        scores = self.scores
         best = max(scores, key=scores.__getitem__)
         # Reversed meters score under 0 at their own delay. At a lead, that shows only the loop's answer.
         rival = max(abs(scores[each]) if each >= 0 and best > 0 else scores[each] for each in self._believed)
@@ -104,8 +99,8 @@ class MeterLag:
 
     def _judge(self) -> None:
         if self._stands_out(CLEARING_SCORE) == 0:
-            self._ticks = 0
+            self.ticks = 0
         elif ticks := self._stands_out(LEAST_SCORE):
-            self._ticks = ticks
-        elif self._ticks:  # The first few changes can put it a tick out.
-            self._ticks = max(self._believed, key=self._scores.__getitem__)
+            self.ticks = ticks
+        elif self.ticks:  # The first few changes can put it a tick out.
+            self.ticks = max(self._believed, key=self.scores.__getitem__)

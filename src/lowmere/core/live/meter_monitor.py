@@ -14,6 +14,8 @@ from collections import deque
 from collections.abc import Collection
 from typing import Literal
 
+from msgspec import Struct
+
 MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
 BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
 
@@ -28,25 +30,24 @@ STILL = 0.0025  # of the cap: a meter that stays within this while another moves
 MOST_DRAW = 2.0  # of the cap, or of another meter's reading: more than any feeder draws
 
 
-class FeederMeterMonitor:
-    """Judges one meter. Times are on the feeder's clock."""
+class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
+    """Judges one meter. What a comparison showed, only another can clear. Times are on the feeder's clock."""
 
-    def __init__(self, found: Collection[MeterFault | None] = ()) -> None:
-        """`found` are its faults under the last owner. What a comparison showed, only one can clear."""
+    under: float = 0.0  # the part of the time lately that it was under another
+    left_behind_s: float = math.inf  # when another first spanned METER_MISMATCH while it held still
+    is_higher: bool = False
+
+    def __post_init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
-        self.arrived_s = self._changed_s = -math.inf
+        self.arrived_s = self._changed_s = self.sound_s = -math.inf  # the third: last seen with no fault
         self._unusable_s = -math.inf  # when a reading last arrived that counts as none
         self._unusable_as: MeterFault = "silent"
         self._recent: deque[tuple[float, float]] = deque(maxlen=TRIMMED_READINGS)  # time and kW
         self._period_s = math.inf  # between its last two readings
-        self._under = float("lower" in found)  # the part of the time lately that it was under another
         self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
-        # when one of those first spanned METER_MISMATCH
-        self._left_behind_s = -math.inf if "frozen" in found else math.inf
-        self._is_higher = "higher" in found
 
     def note_impossible(self, now_s: float) -> None:
         """Note a reading that no feeder of this size can draw. It counts as no reading."""
@@ -66,29 +67,29 @@ class FeederMeterMonitor:
             self._still_s, self._still_kw = measured_s, kw
         elif abs(kw - self._still_kw) > STILL * scale_kw:
             self._still_s, self._still_kw = measured_s, kw
-            self._spans_kw, self._left_behind_s = {}, math.inf
+            self._spans_kw, self.left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
+        if self._is_frozen:  # From now on that holds by any clock.
+            self.left_behind_s = -math.inf
 
     def compare(self, others: Collection["FeederMeterMonitor"], scale_kw: float) -> None:
         """Compare this meter with the others that have a fresh reading."""
-        credible = [each for each in others if not each._is_higher]
+        credible = [each for each in others if not each.is_higher]
         is_lower = any(is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
-        elapsed_s, self._compared_s = (
-            min(self.measured_s - self._compared_s, SILENT_S),
-            self.measured_s,
-        )
-        self._under = is_lower + (self._under - is_lower) * math.exp(-elapsed_s / LATE_S)
+        if others:
+            elapsed_s, self._compared_s = min(self.measured_s - self._compared_s, SILENT_S), self.measured_s
+            self.under = is_lower + (self.under - is_lower) * math.exp(-elapsed_s / LATE_S)
         if not credible:
             # Those that left it behind have failed since, so it may have been right. But if it reads less
             # than they last did, going by it would release what they had withheld.
-            if self._spans_kw and all(each._is_higher or each.kw <= self.kw for each in self._spans_kw):
-                self._spans_kw, self._left_behind_s = {}, math.inf
+            if self._spans_kw and all(each.is_higher or each.kw <= self.kw for each in self._spans_kw):
+                self._spans_kw, self.left_behind_s = {}, math.inf
             return
         other_kw = max(each.kw for each in credible)
         if self.kw > MOST_DRAW * max(scale_kw, other_kw):
-            self._is_higher = True
+            self.is_higher = True
         elif other_kw >= SMALL_DRAW * scale_kw and not is_under(other_kw, self.kw, scale_kw):
-            self._is_higher = False
+            self.is_higher = False
         for each in credible:
             if len(each._recent) < TRIMMED_READINGS or each._recent[0][0] < self._still_s + SILENT_S:
                 continue  # It may only be showing, a little later, the last move of this one.
@@ -97,26 +98,16 @@ class FeederMeterMonitor:
             self._spans_kw[each] = min(seen_kw), max(seen_kw)
             moved_kw = max(max(seen_kw) - min(seen_kw), each._step_kw(self._period_s))
             if moved_kw >= METER_MISMATCH * scale_kw:
-                self._left_behind_s = min(self._left_behind_s, each.measured_s)
+                self.left_behind_s = min(self.left_behind_s, each.measured_s)
 
     def forget_comparisons(self) -> None:
         """Forget what other meters showed about this one, since one of them has been revoked."""
-        self._spans_kw, self._left_behind_s = {}, math.inf
-        self._under, self._is_higher = 0.0, False
+        self._spans_kw, self.left_behind_s = {}, math.inf
+        self.under, self.is_higher = 0.0, False
 
     def is_fresh(self, now_s: float) -> bool:
         """Whether its own readings show no fault."""
         return self.fault(now_s) in (None, *BY_COMPARISON)
-
-    @property
-    def compared(self) -> tuple[MeterFault, ...]:
-        """The faults that other meters have shown in this one, gravest first."""
-        found: dict[MeterFault, bool] = {
-            "higher": self._is_higher,
-            "frozen": self._is_frozen,
-            "lower": self._under > 0.5,
-        }
-        return tuple(fault for fault, has_it in found.items() if has_it)
 
     def fault(self, now_s: float) -> MeterFault | None:
         """The gravest thing that is wrong with it, if anything is."""
@@ -126,11 +117,11 @@ class FeederMeterMonitor:
             return "late"
         if self.measured_s - self._changed_s >= SILENT_S:
             return "stuck"
-        if self._is_higher:
+        if self.is_higher:
             return "higher"
         if self._is_frozen:
             return "frozen"
-        return "lower" if self._under > 0.5 else None
+        return "lower" if self.under > 0.5 else None
 
     def _step_kw(self, lasting_s: float) -> float:
         """How far its last two readings both are from all the recent ones before, if they span `lasting_s`.
@@ -145,7 +136,7 @@ class FeederMeterMonitor:
 
     @property
     def _is_frozen(self) -> bool:
-        return self.measured_s >= self._left_behind_s + SILENT_S
+        return self.measured_s >= self.left_behind_s + SILENT_S
 
 
 def is_under(kw: float, other_kw: float, scale_kw: float) -> bool:

@@ -2,17 +2,18 @@
 
 import math
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import astuple
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.constraint import Constraint
-from lowmere.core.live.gain_check import TEST_EVERY_S, GainCheck, GainFinding, Pair
+from lowmere.core.live.gain_check import GainCheck, Pair
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_lag import MeterLag
@@ -26,8 +27,7 @@ from lowmere.core.live.meter_monitor import (
     MeterFault,
     is_under,
 )
-from lowmere.core.live.recall import Gaps
-from lowmere.core.live.regulator import Measurement, Owed
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 
 METERS_NEEDED = 2  # to steer by, since one meter can't show that it reads low
@@ -62,36 +62,18 @@ class MeterReading(NamedTuple):
     span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
 
 
-class MeterFindings(Struct, frozen=True, omit_defaults=True):
-    """What an owner has found against the meters of a feeder or a branch, beyond each one's own fault."""
-
-    gain: GainFinding | None = None
-    hidden_s: float = 0.0
-    about: frozenset[str] = frozenset()  # the meters of which those two were found
-    objected_s: float | None = None  # when one that checks the live sum last refused to vouch for it
-    excesses: dict[str, tuple[float, float]] = {}  # by meter: when it read beyond the sum, and by how much
-    confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks, and its kW
-    metered_since_s: float | None = None  # since when they have steered, with no sum of draws
-    gaps: Gaps | None = None
-    shortfalls: dict[str, tuple[float, float]] = {}  # as `excesses`, towards export
-    compared: dict[str, tuple[MeterFault, ...]] = {}  # by meter: what others showed, even if it is now silent
-    allowed_s: float = 0.0  # the hidden delay that the loop allows for
-    test_in_s: float = TEST_EVERY_S  # of a full feeder, until their gain is next tested
-    owed: Owed = Owed()  # under the cap that they measure
-
-
-class FeederMeters:
+class FeederMeters(Struct, dict=True, omit_defaults=True):
     """Judges each meter, and keeps the checks of their common gain and delay, on the feeder's clock."""
 
-    def __init__(self) -> None:
+    monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
+    gain_check: GainCheck = field(default_factory=GainCheck)
+    lag: MeterLag = field(default_factory=MeterLag)
+    suspects: frozenset[str] = frozenset()  # those whose gain or delay has been found wrong
+
+    def __post_init__(self) -> None:
         self.enrolled: frozenset[str] = frozenset()
-        self.gain_check, self.lag = GainCheck(), MeterLag()
         self._charging: deque[SumReading] = deque(maxlen=int(LATE_S / TICK_S) + 1)  # not yet compared
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
-        self.arrived_s = -math.inf  # the last reading of any
-        self._monitors: dict[str, FeederMeterMonitor] = {}  # of those that have ever been heard
-        self._sound_s: dict[str, float] = {}  # when each last had no fault
-        self._suspects: frozenset[str] = frozenset()  # those whose gain or delay has been found wrong
 
     def enrol(self, meter_ids: Collection[str]) -> None:
         """Go by these meters. What any other has read, or shown about these, is forgotten.
@@ -99,59 +81,33 @@ class FeederMeters:
         A wrong gain or a delay was found of all the meters together, so it holds while any of them is left.
         """
         self.enrolled = frozenset(meter_ids)
-        if revoked := self._monitors.keys() - self.enrolled:
-            self.reading, self._suspects = None, self._suspects & self.enrolled
-            if not self._suspects:
+        if revoked := self.monitors.keys() - self.enrolled:
+            self.reading, self.suspects = None, self.suspects & self.enrolled
+            if not self.suspects:
                 self.gain_check, self.lag = GainCheck(), MeterLag()
             for meter_id in revoked:
-                del self._monitors[meter_id], self._sound_s[meter_id]
-            for monitor in self._monitors.values():
+                del self.monitors[meter_id]
+            for monitor in self.monitors.values():
                 monitor.forget_comparisons()
-
-    @property
-    def findings(self) -> MeterFindings:
-        """What the next owner must know, besides `faults`."""
-        return MeterFindings(
-            self.gain_check.finding,
-            self.lag.hidden_s,
-            self._suspects,
-            compared={name: each.compared for name, each in self._monitors.items() if each.compared},
-            allowed_s=self.lag.allowed_s,
-            test_in_s=self.gain_check.test_in_s,
-        )
-
-    def inherit(self, now_s: float, faults: Mapping[str, MeterFault | None], found: MeterFindings) -> None:
-        """Take over the last owner's findings, and the meters that it heard, whose silence is a fault."""
-        for meter_id in self.enrolled.intersection(faults) - self._monitors.keys():
-            monitor = FeederMeterMonitor([faults[meter_id], *found.compared.get(meter_id, ())])
-            self._monitors[meter_id], self._sound_s[meter_id] = monitor, now_s
-        self.gain_check.test_in_s = found.test_in_s
-        if found.allowed_s and not found.hidden_s:
-            self.lag.inherit_rounding()
-        if suspects := found.about & self.enrolled:
-            self._suspects = suspects
-            self.lag.inherit(found.hidden_s)
-            if found.gain:
-                self.gain_check.inherit(found.gain)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float, usual_cap_kw: float) -> None:
         """Take an enrolled meter's reading. One from the future counts as taken now."""
-        monitor, self.arrived_s = self._monitors.get(meter_id), now_s
+        monitor = self.monitors.get(meter_id)
         if not monitor or monitor.arrived_s > now_s + SILENT_S:  # The clock was set back.
-            monitor = self._monitors[meter_id] = FeederMeterMonitor(monitor.compared if monitor else ())
-            self._sound_s[meter_id] = now_s
+            monitor = self.monitors[meter_id] = FeederMeterMonitor(*astuple(monitor) if monitor else ())
+            monitor.sound_s = now_s
         if abs(kw) > IMPOSSIBLE * usual_cap_kw:
             monitor.note_impossible(now_s)
         else:
             monitor.note(now_s, min(measured_s, now_s), kw, usual_cap_kw)
-            fresh = [each for each in self._monitors.values() if each.is_fresh(now_s)]
+            fresh = [each for each in self.monitors.values() if each.is_fresh(now_s)]
             for one in fresh:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
         self.look(now_s)
 
     def silence_s(self, now_s: float, meter_id: str) -> float:
         """For how long a meter's last reading has stood, if it still does; or else 0."""
-        monitor = self._monitors.get(meter_id)
+        monitor = self.monitors.get(meter_id)
         return now_s - monitor.arrived_s if monitor and monitor.is_fresh(now_s) else 0.0
 
     def note_charging(self, charging: SumReading) -> None:
@@ -186,15 +142,15 @@ class FeederMeters:
             )
             self.gain_check.note(now_s, pair, battery_kw, cap_kw)
         is_wrong = self.gain_check.gain < 1 or self.lag.hidden_s
-        self._suspects = (self._suspects or frozenset(self._monitors)) if is_wrong else frozenset()
+        self.suspects = (self.suspects or frozenset(self.monitors)) if is_wrong else frozenset()
 
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
         times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
         unused_kw = []
-        for meter_id, monitor in self._monitors.items():
+        for monitor in self.monitors.values():
             if (fault := monitor.fault(now_s)) is None:
-                self._sound_s[meter_id] = now_s
+                monitor.sound_s = now_s
             elif fault == "lower":
                 lower_kw = min(lower_kw, monitor.kw)
             else:
@@ -263,17 +219,17 @@ class FeederMeters:
 
     def faults(self, now_s: float) -> dict[str, MeterFault | None]:
         """Every meter that has been heard, and its fault."""
-        return {meter_id: each.fault(now_s) for meter_id, each in sorted(self._monitors.items())}
+        return {meter_id: each.fault(now_s) for meter_id, each in sorted(self.monitors.items())}
 
     def alarms(self, now_s: float, began_s: float) -> tuple[Alarm, ...]:
         """What the operator must know about the meters of a feeder that has been steered since `began_s`."""
         found = []
-        if len(self._monitors) < METERS_NEEDED and now_s - began_s >= ALARM_AFTER_S:
-            heard = "only one feeder meter of the two needed has" if self._monitors else "no feeder meter has"
-            kind = AlarmKind.SECOND_METER_MISSING if self._monitors else AlarmKind.METER_MISSING
+        if len(self.monitors) < METERS_NEEDED and now_s - began_s >= ALARM_AFTER_S:
+            heard = "only one feeder meter of the two needed has" if self.monitors else "no feeder meter has"
+            kind = AlarmKind.SECOND_METER_MISSING if self.monitors else AlarmKind.METER_MISSING
             found.append(Alarm(kind, f"{heard} sent a reading, so farms keep to their fallback allowances"))
         for meter_id, fault in self.faults(now_s).items():
-            if fault and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
+            if fault and now_s - max(self.monitors[meter_id].sound_s, began_s) >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
         if finding := self.gain_check.finding:

@@ -10,6 +10,8 @@ from collections import deque
 from itertools import pairwise
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from lowmere.core.grid.samples import FeederSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import LONGEST_STEP_S, Intervals, MeasuredInterval
@@ -69,12 +71,13 @@ class PastReadings:
         return covered_s, total / covered_s if covered_s else 0.0
 
 
-class Recall:
+class Recall(Struct, dict=True, omit_defaults=True):
     """The owner's side: which meters to ask, and what they have answered since the last gap."""
 
-    def __init__(self) -> None:
-        self.metered_since_s: float | None = None  # No sum of draws has been taken since.
-        self.gaps: Gaps | None = None  # from the first reading
+    metered_since_s: float | None = None  # No sum of draws has been taken since.
+    gaps: Gaps | None = None  # from the first reading
+
+    def __post_init__(self) -> None:
         self._read_s, self._interval = -math.inf, -1  # in which the last gap ended
         self._asked: set[str] = set()
         self._asked_s = 0.0  # over which they were asked for a mean

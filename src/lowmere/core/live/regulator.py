@@ -19,9 +19,10 @@ journal/decisions/one-signal.md has the trials.
 """
 
 import math
-from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
+
+from msgspec import Struct, field
 
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import Intervals, mean_noise_kw
@@ -59,71 +60,59 @@ def make_up_s(now_s: float, response_s: float) -> float:
     return max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S + response_s)
 
 
-class Owed(NamedTuple):
-    """By how much an interval's flow has so far passed the aim, in kW s."""
+class Escalation(Struct, omit_defaults=True):
+    """Multiplies an excess for each answer in a row that it has outlasted."""
+
+    answered_kw: list[float] = []
+    counted_s: float = -math.inf
+
+    def answer_kw(
+        self, now_s: float, excess_kw: float, is_clear: bool, shown_s: float, growth: float
+    ) -> float:
+        """The excess to answer. The reading shows what was sent up to `shown_s`."""
+        if not is_clear:
+            self.answered_kw.clear()
+            return excess_kw
+        if not (self.answered_kw and shown_s < self.counted_s <= now_s):
+            self.answered_kw, self.counted_s = [*self.answered_kw, excess_kw][-_MOST_ESCALATIONS:], now_s
+        lasting_kw = min(excess_kw, *self.answered_kw[-2:])
+        return excess_kw + (growth ** (len(self.answered_kw) - 1) - 1) * lasting_kw
+
+
+class Regulator(Struct, omit_defaults=True):
+    """Applies the rule to each reading."""
 
     interval: int = -1
-    with_reserve: float = 0.0
-    surely: float = 0.0
+    ahead: float = 0.0  # in that interval, in kW s: the excess with the reserve
+    surely_ahead: float = 0.0  # and the sure excess
+    decided_s: float = -math.inf
+    over_kw: float = 0.0  # the last of each
+    surely_over_kw: float = 0.0
+    cuts: Escalation = field(default_factory=Escalation)
+    discharges: Escalation = field(default_factory=Escalation)
+    stopped_s: float = math.inf  # since when all charging has been cut
+    is_discharging: bool = False
+    eased_s: float = math.inf  # since when that has left clear headroom
 
-
-class _Escalation:
-    """Multiplies an excess by `growth` for each answer in a row that it has outlasted."""
-
-    def __init__(self, growth: float) -> None:
-        self._growth, self._counted_s = growth, -math.inf
-        self._answered_kw: deque[float] = deque(maxlen=_MOST_ESCALATIONS)
-
-    def answer_kw(self, now_s: float, excess_kw: float, is_clear: bool, shown_s: float) -> float:
-        """The excess to answer. The reading shows what was sent up to `shown_s`."""
-        answered_kw = self._answered_kw
-        if not is_clear:
-            answered_kw.clear()
-            return excess_kw
-        if not answered_kw or shown_s >= self._counted_s:
-            answered_kw.append(excess_kw)
-            self._counted_s = now_s
-        lasting_kw = min(excess_kw, *list(answered_kw)[-2:])
-        return excess_kw + (self._growth ** (len(answered_kw) - 1) - 1) * lasting_kw
-
-
-class Regulator:
-    """Applies the rule to each reading. Of what it remembers, only what is `owed` is needed for safety."""
-
-    def __init__(self) -> None:
-        self._interval, self._decided_s = -1, -math.inf
-        # In this interval, in kW s: the excess with the reserve, and the sure excess. Then the last of each.
-        self._ahead = self._surely_ahead = self._over_kw = self._surely_over_kw = 0.0
-        self._cuts, self._discharges = _Escalation(4.0), _Escalation(2.0)
-        self._stopped_s = math.inf  # since when all charging has been cut
-        self._is_discharging, self._eased_s = False, math.inf  # and since when that has left clear headroom
-
-    def inherit(self, now_s: float, intervals: Intervals) -> None:
-        """Take over by how much this interval's flow had passed the aim by another's measure, if more."""
-        if (interval := int(now_s // INTERVAL_S)) > self._interval:
-            self._interval, self._ahead, self._surely_ahead = interval, 0.0, 0.0
-        if interval == self._interval and (so_far := intervals.get(interval)):
+    def catch_up(self, now_s: float, intervals: Intervals) -> None:
+        """Go by how much this interval's flow has passed the aim by another measure, if that is more."""
+        self._turn_to(now_s)
+        # It is called after a gap, for which the last reading earns no credit.
+        self.over_kw, self.surely_over_kw = max(self.over_kw, 0.0), max(self.surely_over_kw, 0.0)
+        if so_far := intervals.get(self.interval):
             aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
             reserved_kw = so_far.most_kw - so_far.unreserved_kw
-            self._ahead = max(self._ahead, (reserved_kw - aimed_kw) * so_far.covered_s)
-            self._surely_ahead = max(self._surely_ahead, (so_far.sure_kw - aimed_kw) * so_far.covered_s)
+            self.ahead = max(self.ahead, (reserved_kw - aimed_kw) * so_far.covered_s)
+            self.surely_ahead = max(self.surely_ahead, (so_far.sure_kw - aimed_kw) * so_far.covered_s)
 
-    @property
-    def owed(self) -> Owed:
-        """What is left to make up for. It holds more than the recorded means show, such as hidden load."""
-        return Owed(self._interval, float(self._ahead), float(self._surely_ahead))
-
-    def inherit_owed(self, now_s: float, owed: Owed) -> None:
-        """Go on from the last owner's `owed`, if that is of this interval and is more."""
-        self.inherit(now_s, {})
-        if owed.interval == self._interval:
-            self._ahead = max(self._ahead, owed.with_reserve)
-            self._surely_ahead = max(self._surely_ahead, owed.surely)
+    def _turn_to(self, now_s: float) -> None:
+        if now_s // INTERVAL_S != self.interval:
+            self.interval, self.ahead, self.surely_ahead = int(now_s // INTERVAL_S), 0.0, 0.0
 
     def make_up(self, now_s: float, missed_kw: float) -> None:
         """Allow for this interval's readings having been too low by so much. It asks for no discharge."""
-        if now_s // INTERVAL_S == self._interval:
-            self._ahead += missed_kw * (now_s % INTERVAL_S)
+        if now_s // INTERVAL_S == self.interval:
+            self.ahead += missed_kw * (now_s % INTERVAL_S)
 
     def decide(
         self, now_s: float, seen: Measurement, cap_kw: float, sold_kw: float, response_s: float
@@ -133,23 +122,23 @@ class Regulator:
         shown_s, battery_kw = seen.taken_s - response_s, max(seen.battery_kw, 1.0)
         clear_kw = 0.0 if seen.draw_kw > cap_kw else 2 * seen.noise_kw  # an excess that noise can't explain
 
-        self._eased_s = min(self._eased_s, now_s) if sure_kw < -seen.noise_kw else math.inf
-        if shown_s >= self._eased_s:
-            self._is_discharging = False
+        self.eased_s = min(self.eased_s, now_s) if sure_kw < -seen.noise_kw else math.inf
+        if shown_s >= self.eased_s:
+            self.is_discharging = False
         elif sure_kw > 0 and (
-            shown_s >= self._stopped_s or self._cannot_wait(now_s, seen, cap_kw, response_s)
+            shown_s >= self.stopped_s or self._cannot_wait(now_s, seen, cap_kw, response_s)
         ):
-            self._is_discharging = True
-        is_clear = self._is_discharging and sure_kw > clear_kw
-        discharge = self._discharges.answer_kw(now_s, sure_kw, is_clear, shown_s) / battery_kw
-        if self._is_discharging:
+            self.is_discharging = True
+        is_clear = self.is_discharging and sure_kw > clear_kw
+        discharge = self.discharges.answer_kw(now_s, sure_kw, is_clear, shown_s, 2.0) / battery_kw
+        if self.is_discharging:
             return 1.0, 0.0, _within(discharge, -1.0, 1.0)
 
         charging_kw = max(min(sold_kw, battery_kw), LEAST_SOLD * cap_kw, 1.0)
         is_clear = excess_kw > clear_kw
-        cut_kw = (1 + is_clear) * self._cuts.answer_kw(now_s, excess_kw, is_clear, shown_s)
+        cut_kw = (1 + is_clear) * self.cuts.answer_kw(now_s, excess_kw, is_clear, shown_s, 4.0)
         cut = _within(cut_kw / charging_kw, 0.0, 1.0)
-        self._stopped_s = min(self._stopped_s, now_s) if cut == 1 else math.inf
+        self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
 
@@ -161,25 +150,23 @@ class Regulator:
         # The excess may have begun just after the last reading.
         lasts_s = PERIOD_S + now_s - seen.taken_s + min(left_s, PERIOD_S + 2 * response_s)
         margin_kw = cap_kw - aim_kw(cap_kw, seen.noise_kw, response_s)
-        return self._surely_ahead + self._surely_over_kw * lasts_s > margin_kw * INTERVAL_S
+        return self.surely_ahead + self.surely_over_kw * lasts_s > margin_kw * INTERVAL_S
 
     def _excesses_kw(
         self, now_s: float, seen: Measurement, cap_kw: float, response_s: float
     ) -> tuple[float, float]:
         """The excess with the reserve, and the sure one."""
-        interval, into_s = divmod(now_s, INTERVAL_S)
-        if interval != self._interval:
-            self._interval, self._ahead, self._surely_ahead = int(interval), 0.0, 0.0
-        held_s = min(max(now_s - self._decided_s, 0.0), into_s, 2 * PERIOD_S)
-        self._ahead += self._over_kw * held_s
-        self._surely_ahead += self._surely_over_kw * held_s
+        self._turn_to(now_s)
+        held_s = min(max(now_s - self.decided_s, 0.0), now_s % INTERVAL_S, 2 * PERIOD_S)
+        self.ahead += self.over_kw * held_s
+        self.surely_ahead += self.surely_over_kw * held_s
         aimed_kw = aim_kw(cap_kw, seen.noise_kw, response_s)
         over_kw, lift_kw = seen.draw_kw - aimed_kw, (1 - MARGIN) * cap_kw - aimed_kw
-        self._over_kw, self._surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
-        self._decided_s, left_s = now_s, make_up_s(now_s, response_s)
+        self.over_kw, self.surely_over_kw = over_kw + seen.reserve_kw, over_kw - seen.unsure_kw
+        self.decided_s, left_s = now_s, make_up_s(now_s, response_s)
         return (
-            self._over_kw + max((self._ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
-            self._surely_over_kw + max(self._surely_ahead / left_s, 0.0),
+            self.over_kw + max((self.ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
+            self.surely_over_kw + max(self.surely_ahead / left_s, 0.0),
         )
 
 

@@ -33,7 +33,7 @@ def live_draw(
     if record.fence == fence and age_s > OVERDUE_S:
         text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
         alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
-    now, intervals = int(now_s // INTERVAL_S), record.loop.intervals
+    now, intervals = int(now_s // INTERVAL_S), record.loop.state.intervals
     others = (breach_alarms(name, found, now) for name, found in intervals.items() if name != IMPORT)
     overloads = tuple(filter(None, map(overload_alarm, record.loop.status.constraints)))
     return LiveDraw(
@@ -57,7 +57,7 @@ def live_draw(
 def _cap_breaches(record: DrawRecord, now: int) -> tuple[CapBreach, ...]:
     found = [
         CapBreach(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.bounds.least, each.verdict)
-        for name, intervals in record.loop.intervals.items()
+        for name, intervals in record.loop.state.intervals.items()
         for interval, each in last_hour(intervals, now).items()
         if each.is_breach
     ]
@@ -76,7 +76,7 @@ def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[Mea
             each.is_breach,
             each.verdict,
         )
-        for interval, each in sorted(record.loop.intervals.get(IMPORT, {}).items())
+        for interval, each in sorted(record.loop.state.intervals.get(IMPORT, {}).items())
         if (interval < now and (each.is_covered or each.is_breach)) or (interval == now and not ended)
     ]
 

@@ -14,6 +14,7 @@ from lowmere.alarms import Alarm
 from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
+from lowmere.core.protocol.codec import encode
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -66,7 +67,9 @@ class DrawRecorder:
                 await self._inherit(owner)
         records = {owner: self._record_of(owner) for owner in self._inherited}
         writes = {
-            owner: Put(FeederKeys(owner.feeder_id).live, encode_as_format_4(each))
+            owner: Put(
+                FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(each)
+            )
             for owner, each in records.items()
             if each
         }
@@ -84,7 +87,7 @@ class DrawRecorder:
         """Add the record's intervals that have ended to those that are kept for the month's proof."""
         ended = {
             (interval, name): RecordedDraw.of(each, record.loop.status.source == "meters")
-            for name, intervals in record.loop.intervals.items()
+            for name, intervals in record.loop.state.intervals.items()
             for interval, each in intervals.items()
             if (interval + 1) * INTERVAL_S <= now_s
         }
