@@ -19,10 +19,10 @@ The second and third rows are worked out, and the others were run. A declared pe
 |---|---|---|
 | at the farms' declared peaks | 87% | held |
 | as the cap where there is a fallback allowance, which shows that the worst day fits; otherwise at those peaks | 87%, since a low firm cap closes the allowance for another reason | held |
-| as the cap, as in 0.6.0 (chosen) | 93% | means of 101, 109 and 117%, for gaps of 60, 240 and 420 s |
+| as the cap, as in 0.6.0 | 93% | means of 101, 109 and 117%, for gaps of 60, 240 and 420 s |
 
-The last column is from an independent reading of the change. Two meters that fail at once are outside the fault model, so the third rule stands, and the limits state it. The verdict stays `may_be_over` for that quarter-hour.
-The right bound is the farms' summed worst day with the design rise, which the live loop does not have yet. A gap still counts where a meter may have seen the load and can't say, as one that posts.
+The last column is from an independent reading of the change. The third rule stood for a while, as a limit. But programs that are down are a fault of computers, which the fault model covers.
+That time now counts like any other, at [the farms' summed worst day](absent-farms-as-a-group.md) with the design rise, and the special case is deleted. The verdict stays `may_be_over` for that quarter-hour.
 
 **Cost.** With no meters, each second of a takeover beyond the first ten costs up to a second of the whole cap in charging. On a congested feeder, gaps of 60 s and 30 s cost 4.3% of three hours' charging against a study with no gap. A cluster test allowed 2%, so it now gives its study the same gaps, and keeps that limit.
 

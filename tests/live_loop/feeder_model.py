@@ -22,6 +22,7 @@ from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, dump_state
+from lowmere.core.limits.worst_days import NewSum, WorstDays, after_sum
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked
@@ -46,6 +47,7 @@ class FeederModel:
     """By default load is 65% of the cap, fallback allowances add 20%, and awards would take it to 115%."""
 
     overruled = ()
+    worst_day_kw = None  # of all farms together, if an hourly sum has shown it
 
     def __init__(
         self,
@@ -123,6 +125,12 @@ class FeederModel:
             daily_fallbacks={0: pack(np.full(DAY, (self.allowance_kw / (4 * self.battery_kw)).max()))},
             sold_kw=pack(np.full(DAY, self.award_kw.sum() if sold_kw is None else sold_kw)),
         )
+        if self.worst_day_kw is not None:
+            days_kw, farms = np.full((7, 16), self.worst_day_kw), np.ones(len(usual_kw), bool)
+            summed = NewSum(
+                FIRST, self.live.site_ids, farms, days_kw, days_kw, 0.0, self._usual_kw, self.import_kw
+            )
+            state = replace(state, worst_days={"": after_sum(WorstDays(), summed)})
         self.live.follow(RoundChecked(dump_state(state)))
 
     def boot(self, farms):

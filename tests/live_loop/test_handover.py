@@ -118,10 +118,10 @@ def test_a_surge_in_a_short_gap_between_sums_causes_no_breach(gap_s):
     assert feeder.worst_mean < 1
 
 
-def after_an_outage(meters, peaks_kw, load_kw, back_s):
+def after_an_outage(meters, peaks_kw, load_kw, back_s, worst_day_kw=None):
     """Farms have declared these peaks, and draw this load until an owner is back. No meter kept a reading."""
     feeder = FeederModel(400.0, 0.0, 900.0, meters=meters, farms=100)
-    feeder.usual_rise = peaks_kw / 400
+    feeder.usual_rise, feeder.worst_day_kw = peaks_kw / 400, worst_day_kw
     feeder.decide()
     feeder.run(800)
     sound_meters, feeder.meters, feeder.has_owner = feeder.meters, {}, False
@@ -136,17 +136,32 @@ def after_an_outage(meters, peaks_kw, load_kw, back_s):
 @pytest.mark.parametrize("back_s", [60, 240, 420])
 def test_load_at_the_farms_declared_peaks_in_an_outage_causes_no_breach(meters, back_s):
     feeder = after_an_outage(meters, 1200.0, 1400.0, back_s)
-    feeder.live.ask_for_mean = lambda *_: 0.0  # Meters that post saw that load, but can't be asked for it.
     feeder.run(900 - back_s)
     assert np.mean(feeder.draws_kw[900:]) < CAP_KW
 
 
-@pytest.mark.parametrize("load_kw", [400.0, 1400.0])
-def test_limit_l3_time_with_both_meters_down_holds_no_charging_back_and_is_never_shown_as_under(load_kw):
-    feeder = after_an_outage(BOTH, 1200.0, load_kw, 240)
+def test_a_gap_of_meters_that_post_and_cannot_be_asked_is_made_up_for():
+    feeder = after_an_outage(BOTH, 1200.0, 1400.0, 240)
+    feeder.live.ask_for_mean = lambda *_: 0.0
+    feeder.run(660)
+    assert np.mean(feeder.draws_kw[900:]) < CAP_KW
+
+
+@pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
+@pytest.mark.parametrize("back_s", [60, 240, 420])
+def test_the_farms_worst_day_with_the_design_rise_in_an_outage_causes_no_breach(meters, back_s):
+    feeder = after_an_outage(meters, 1900.0, 1.28 * 1100, back_s, worst_day_kw=1100.0)
+    feeder.run(900 - back_s)
+    assert np.mean(feeder.draws_kw[900:]) < CAP_KW
+
+
+def test_time_with_both_meters_down_holds_no_charging_back_if_the_worst_day_fits_and_is_not_shown_as_under():
+    feeder = after_an_outage(BOTH, 1200.0, 900.0, 240, worst_day_kw=720.0)
     assert 0.95 < feeder.run(600)[-400:].mean() < 1
     (status,) = feeder.status.constraints
     assert (status.verdict, status.unmeasured_s) == ("may_be_over", pytest.approx(240, abs=20))
+    feeder.run(60)
+    assert np.mean(feeder.draws_kw[900:]) < CAP_KW
 
 
 @pytest.mark.parametrize("back_s", [60, 240, 420, 600])

@@ -14,6 +14,7 @@ from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.records import Entry, Head, Opened, Record
 from lowmere.store import layout
+from lowmere.store.feeder_log import stored_bytes
 from tests.upgrade.test_stored_data import OldData
 
 KEYS = layout.FeederKeys("feeder")
@@ -24,7 +25,9 @@ def test_a_rounds_log_and_outcome_keep_their_formats_so_that_any_replica_can_tak
     entries = [value for key, value in stored.items() if KEYS.entry(0) <= key < KEYS.entry(layout.LAST)]
     assert any(isinstance(decode(value, Entry), Opened) for value in entries)
     assert {value[0] for value in entries} == {Record.FORMAT}  # which an owner writes until all are upgraded
-    assert stored[KEYS.head][0] == Head.FORMAT
+    head = decode(stored[KEYS.head], Head)
+    assert stored_bytes(head, is_upgraded=False) == stored[KEYS.head]
+    assert stored_bytes(head, is_upgraded=True)[0] == Head.FORMAT
 
 
 @pytest.mark.parametrize("gain", [None, GainFinding(0.9, 0.01, 50.0, 0.95, 7.0, 0.8, False)])

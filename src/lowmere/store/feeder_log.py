@@ -39,6 +39,7 @@ from lowmere.store.client import (
 from lowmere.store.layout import GAP, LAST, REPLICA_LIST, SIGNATURES_LOST, FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.upgrade import is_upgraded
 
 T = TypeVar("T")
 
@@ -198,10 +199,9 @@ class FeederLog:
     def _writes(self, entry: Entry, tip: Tip, settings: Settings) -> list[Operation]:
         keys, round = self._keys, entry.round
         if not isinstance(entry, Decided):
-            value = encode(entry) if self.is_upgraded else encode_as(entry, Record.FORMAT)
-            return [Put(keys.entry(round, tip.number), value)]
+            return [Put(keys.entry(round, tip.number), stored_bytes(entry, self.is_upgraded))]
         writes: list[Operation] = [
-            Put(keys.head, encode(entry.head)),
+            Put(keys.head, stored_bytes(entry.head, self.is_upgraded)),
             Put(keys.digest, encode(Digest.of(entry.head))),
             Put(keys.evidence(round), zlib.compress(encode(entry.evidence), level=1)),
             Delete(keys.unsigned(entry.evidence.base_version)),  # A restore may have lost its signatures.
@@ -271,6 +271,11 @@ async def persist(request: Callable[[float], Awaitable[T]]) -> T:
             await asyncio.sleep(0.05)
 
 
+def stored_bytes(value: Entry | Head, is_upgraded: bool) -> bytes:
+    """The stored bytes, which replicas of the last release must be able to read until all are upgraded."""
+    return encode(value) if is_upgraded else encode_as(value, Record.FORMAT)
+
+
 async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, first_round: int) -> bool:
     """Removes the rounds from `first_round` on, which a wrong clock opened early, and says whether it did.
 
@@ -290,7 +295,8 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
         Delete(keys.roll),
     ]
     if (head := value_of(heads, Head, None)) and not decided_round:
-        writes.append(Put(keys.head, encode(replace(head, withdrawn_from=first_round))))
+        withdrawn = replace(head, withdrawn_from=first_round)
+        writes.append(Put(keys.head, stored_bytes(withdrawn, await is_upgraded(client))))
     what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
     conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
     if not await change(client, f"the owner of {feeder_id}", AuditEvent(what), conditions, writes):

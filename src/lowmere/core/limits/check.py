@@ -49,6 +49,7 @@ from lowmere.core.limits.state import CheckState, LastSum
 from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.limits.unsummed import Lacking, Unsummed, unsummed_load
 from lowmere.core.limits.usable_sums import UsableSums, usable_sums
+from lowmere.core.limits.worst_days import NewSum, WorstDays, after_sum
 from lowmere.core.secagg.noise import NOISE_MEAN
 
 # Of the cap. After lost outcomes, farms may hold allowances for this much where no firm cap is stated now.
@@ -173,6 +174,10 @@ def check_round(
         state.issuing(outlook.now, allowance),
         last_sums={each: own.last_sum for each, own in ({"": whole} | branches).items()},
         section_sums=sections.sums(loads_kw, parts[0].unsummed.each_kw),
+        worst_days={
+            each: _worst_days(part, each, state, noise_kw)
+            for each, part in zip(["", *ids], parts, strict=True)
+        },
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
@@ -233,6 +238,19 @@ def _parts(
         caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
         parts.append(part(feeder.on_branch(branch), caps, bounds, branch.meters, branch.branch_id, section))
     return parts
+
+
+def _worst_days(part: _Part, name: str, state: CheckState, noise_kw: float) -> WorstDays:
+    """What the sums have shown of a part's groups of farms, with this round's if it has one."""
+    known = state.worst_days.get(name, WorstDays()).as_of(part.outlook.now, set(state.older_peaks))
+    if not (part.inside.any() and part.unsummed.has_readings):
+        return known
+    farms, days_kw = part.farms, (part.read.days_kw, part.summed.days_kw)
+    noise_kw *= math.sqrt(len(set(compress(part.feeder.sections, part.inside))))
+    by_farm_kw = farms.highest_kw, farms.import_kw
+    return after_sum(
+        known, NewSum(part.outlook.now, farms.site_ids, part.inside, *days_kw, noise_kw, *by_farm_kw)
+    )
 
 
 def _sales(parts: Sequence[_Part], allowances: Sequence[Floats]) -> Sequence[_Sale | None]:

@@ -1,6 +1,7 @@
 """What no meter and no sum can see, each at its bound. The cap check and the live loop both reserve by this.
 
     an absent farm         the most of its declared peak with the design rise, its allowance and its floor
+    eight or more          if it is less, their group's worst day with the design rise, and its allowances
     any one of those       its connection
     a farm never heard     its connection
     uninstalled sites      the operator's figure, or else their connections
@@ -20,10 +21,12 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.history import WEEK_DAYS
-from lowmere.core.grid.site import DAY, Branch, Feeder
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.limits.peaks import CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
+from lowmere.core.limits.worst_days import WorstDays, highest_near_kw
+from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.ranges import GridConnection
 
 # In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can raise the sum, which
@@ -31,6 +34,13 @@ from lowmere.core.secagg.ranges import GridConnection
 # Chosen: see journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md.
 FLOOR_COST = 0.2
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/decisions/the-guard.md.
+
+
+class FarmGroup(NamedTuple):
+    """Farms whose summed worst day is known."""
+
+    members: Bools
+    bound_kw: Floats  # by slot: the most that they draw while absent, but for one at its connection
 
 
 class FarmBounds(NamedTuple):
@@ -54,6 +64,7 @@ class FarmBounds(NamedTuple):
     uninstalled_kw: float
     lifted_kw: Floats  # the most that its floor adds to a live sum, with the export that it hides
     is_disproved: Bools  # The last round caught it cheating in the secure sum.
+    groups: tuple[FarmGroup, ...] = ()  # No farm is in two. Only the live loop uses them.
 
     @property
     def is_over_listing(self) -> Bools:
@@ -213,9 +224,15 @@ def reserve(bounds: FarmBounds, absent: Bools, slot: int) -> Reserve:
     bound_kw, heard = bounds.bound_kw[:, slot], absent & ~bounds.is_unheard
     # Under a declared guard, a farm that has declared nothing can still hide all of its range.
     undeclared_kw = (bounds.import_kw - bounds.floor_kw.clip(0))[bounds.is_unheard & ~absent].max(initial=0)
+    absent_kw, one_kw = bound_kw[heard].sum(), (bounds.import_kw - bound_kw)[heard].max(initial=0)
+    for group in bounds.groups:
+        if (farms := heard & group.members).sum() >= MIN_SUM:
+            grouped_kw = absent_kw - bound_kw[farms].sum() + group.bound_kw[slot]
+            largest_kw = max(one_kw, bounds.import_kw[farms].max())
+            absent_kw, one_kw = min((absent_kw, one_kw), (grouped_kw, largest_kw), key=sum)
     return Reserve(
-        float(bound_kw[heard].sum()),
-        float((bounds.import_kw - bound_kw)[heard].max(initial=0)),
+        float(absent_kw),
+        float(one_kw),
         float(bound_kw[absent & bounds.is_unheard].sum()),
         bounds.uninstalled_kw,
         max(bounds.guard_kw, float(undeclared_kw)),
@@ -235,8 +252,20 @@ def live_limits(feeder: Feeder, state: bytes, branch: Branch | None = None) -> L
     known = load_state(state)
     sold = known.branches_sold_kw.get(branch.branch_id) if branch else known.sold_kw
     bounds, sold_kw = farm_bounds(feeder, known, branch), unpack(sold) if sold else np.zeros(DAY)
-    everyone = np.ones(len(bounds.site_ids), bool)
-    return LiveLimits(bounds, sold_kw, bounds.charging_kw(everyone, known.held_allowance()))
+    everyone, allowance = np.ones(len(bounds.site_ids), bool), known.held_allowance()
+    worst_days = known.worst_days.get(branch.branch_id if branch else "", WorstDays())
+    groups = tuple(_group(feeder, bounds, allowance, *each) for each in worst_days.groups(bounds.site_ids))
+    return LiveLimits(bounds._replace(groups=groups), sold_kw, bounds.charging_kw(everyone, allowance))
+
+
+def _group(
+    feeder: Feeder, bounds: FarmBounds, allowance: Floats, members: Bools, worst_kw: Floats
+) -> FarmGroup:
+    """One member may have understated its days, and the guard covers only what it draws above its floor."""
+    load_kw = highest_near_kw(worst_kw, round(feeder.design_shift_h * INTERVALS_PER_HOUR))
+    beside_kw = bounds.beyond_kw[members].sum() + bounds.floor_kw[members].max(initial=0)
+    rise = 1 + feeder.safety * feeder.design_rise
+    return FarmGroup(members, rise * load_kw + bounds.charging_kw(members, allowance) + beside_kw)
 
 
 class RoomTaken(NamedTuple):

@@ -12,6 +12,7 @@ from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.limits.peaks import Declaration
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
+from lowmere.core.limits.worst_days import WorstDays
 
 
 class LastSum(msgspec.Struct, frozen=True):
@@ -58,6 +59,7 @@ class CheckState(msgspec.Struct, frozen=True):
     section_sums: dict[str, SectionSum] = {}  # with branches, each one's, and the other farms' under ""
     imports: dict[str, int] = {}  # with branches, each farm's last `LocalUpdate.imports`
     disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
+    worst_days: dict[str, WorstDays] = {}  # as `last_sums`. An earlier release drops it, and reserves more.
     # The merge's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}

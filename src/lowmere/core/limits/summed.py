@@ -25,6 +25,7 @@ from lowmere.core.limits.peaks import (
     possible_demand_kw,
 )
 from lowmere.core.limits.scales import BID_SPAN, BLOCK
+from lowmere.core.limits.worst_days import highest_near_kw
 from lowmere.core.secagg.layout import SumLayout
 from lowmere.core.secagg.ranges import GridConnection, ValueKind
 
@@ -53,9 +54,7 @@ class Summed(NamedTuple):
 
     def worst_day_kw(self, shift: int) -> Floats:
         """By slot, the highest demand of any day, within `shift` slots either way."""
-        near = (np.arange(DAY)[:, None] + np.arange(-shift, shift + 1)) % DAY
-        worst_kw: Floats = self.days_kw.max(0)[near // BLOCK].max(1)
-        return worst_kw
+        return highest_near_kw(self.days_kw.max(0), shift)
 
     def most_load_kw(self) -> Floats:
         """By slot, a bound on the mean load that holds all withheld time and all doubted readings."""

@@ -148,8 +148,6 @@ def gap_excess_kw_s(
     worst = constraint.sums.worst_draw(slot_at(now_s))
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
         worst = worst._replace(surge_kw=worst.lasting_kw)
-        if recall.have_two_answered:  # Both were down at once: limit L3 in docs/limits.md.
-            return 0.0
     return worst.excess_kw_s(unmeasured_s, cap_kw)
 
 

@@ -8,6 +8,7 @@ journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md has the trials
 
 import numpy as np
 
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
@@ -46,8 +47,7 @@ class FarmsSum:
         self._carried_kw = np.minimum(bounds.peak_kw + bounds.battery_kw, bounds.import_kw)
         self._beyond_kw = most_beyond_kw(bounds, feeder)
         self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
-        self._room_kw = np.ascontiguousarray((bounds.import_kw[:, None] - bounds.bound_kw).T)  # slot x farm
-        self._reserved: tuple[tuple[int, bytes], dict[str, float]] | None = None  # These seldom change.
+        self._reserved: tuple[tuple[int, bytes], dict[str, float], Floats] | None = None  # It seldom changes.
         connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
         self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
 
@@ -56,6 +56,15 @@ class FarmsSum:
         all_absent = reserve(self.bounds, np.ones(len(self.bounds.site_ids), bool), slot)
         lasting_kw = (1 + self.bounds.losses) * (all_absent.total_kw - all_absent.guard_kw)
         return WorstDraw(self.highest_kw, min(lasting_kw, self.highest_kw))
+
+    def _reserves_kw(self, absent: Bools, slot: int) -> tuple[dict[str, float], Floats]:
+        """The reserves by name, and by farm the most that a grant can add to its own."""
+        bounds, key = self.bounds, (slot, absent.tobytes())
+        if not self._reserved or self._reserved[0] != key:
+            found = reserve(bounds, absent, slot)
+            is_by_farm = found == reserve(bounds._replace(groups=()), absent, slot)
+            self._reserved = key, found._asdict(), bounds.import_kw - is_by_farm * bounds.bound_kw[:, slot]
+        return dict(self._reserved[1]), self._reserved[2]
 
     def _lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the farms that are present."""
@@ -108,11 +117,9 @@ class FarmsSum:
         All of it is as at the feeder's head, with losses.
         """
         absent, with_losses = reading.absent, 1 + self.bounds.losses
-        if not self._reserved or self._reserved[0] != (slot, absent.tobytes()):
-            self._reserved = (slot, absent.tobytes()), reserve(self.bounds, absent, slot)._asdict()
-        unseen_kw, present_kw, granted_kw, least_kw = ledger.account(reading, response_s, self._room_kw[slot])
+        reserves_kw, room_kw = self._reserves_kw(absent, slot)
+        unseen_kw, present_kw, granted_kw, least_kw = ledger.account(reading, response_s, room_kw)
         draw_kw = reading.total_kw + self.bounds.losses * abs(reading.total_kw)
-        reserves_kw = dict(self._reserved[1])
         if self._covers_lies:
             widest_kw = (self.bounds.import_kw - reading.least_kw).max(initial=0, where=~absent)
             reserves_kw["guard_kw"] = max(reserves_kw["guard_kw"], float(widest_kw))

@@ -41,7 +41,7 @@ class WorstDraw(NamedTuple):
     """The most that a feeder is taken to draw while nothing measures it."""
 
     surge_kw: float  # for the first SURGE_S of an interval's gaps
-    lasting_kw: float  # for the rest: every farm at the bound of an absent one
+    lasting_kw: float  # for the rest: as if every farm were absent
 
     def excess_kw_s(self, unmeasured_s: float, cap_kw: float) -> float:
         """By how much so many seconds can have passed the cap. Any under it earn no credit."""
@@ -98,11 +98,6 @@ class Recall(Struct, dict=True, omit_defaults=True):
     def unmeasured_s(self, now_s: float) -> float:
         """The time in this interval that had no reading, and that no meter has accounted for since."""
         return self.gaps.as_of(now_s) if self.gaps else 0.0
-
-    @property
-    def have_two_answered(self) -> bool:
-        """Whether two meters have given all that they have, so that nothing saw the time that is left."""
-        return len(self._answers) > 1
 
     def ask(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds this meter is to give its mean; 0 if it need not, or has been asked."""

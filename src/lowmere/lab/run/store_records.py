@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Iterable, Mapping
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -20,6 +21,8 @@ PAGE = 20  # rounds of evidence in one answer
 
 class FinalStoreState(Struct, frozen=True):
     """One feeder's log head, versions and evidence, as the store held them at the end."""
+
+    FORMAT: ClassVar[int] = 2
 
     head: Head | None
     versions: dict[int, str]  # each one's policy_sha256
