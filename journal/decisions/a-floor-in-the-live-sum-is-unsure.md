@@ -23,3 +23,23 @@ On a measured fleet of 269 sites, whose floors come to 2.3% of the cap, the high
 The export part can't be there at night, but nothing that the owner holds shows when that is. The hourly sum bounds the sun only loosely, and a feeder's zone may be unstated. Each farm could declare the hours in which it never generates. That was not built, since updates and the check's state must stay as replicas of 0.6.0 read them during an upgrade.
 
 The same check found that a meter's "over the cap" made the whole sum count as sure. After 200 s at 102%, that paged for the rest of a quarter-hour whose mean was under 98%. The floors now stay unsure down to the cap. Test: `tests/live_loop/test_checking_meters.py`.
+
+## Asking the farms
+
+That cost was a wrong answer: a true overload of 115% got no alarm and no discharge, and one study stayed at 121%. Test: `tests/live_loop/test_lifts.py`.
+
+| how to narrow the lift | why not |
+|---|---|
+| Farms declare the hours in which they never generate | It removes only the export part, and only at night. An idle large farm and a busy one still give the same sum |
+| A second masked sum, of the lifts | With one large farm, that sum is its draw |
+| Each farm states its lift in steps | A step of 5% of the cap gives a large farm's draw to within that, for as long as the sum is over the cap |
+| Each farm says only whether it is under its floor | An overload stays hidden while that farm draws just under it, which can be a quarter of the cap |
+| **Each says whether it reaches its floor, its floor less its part of the excess, or zero** | Chosen |
+
+The owner asks only while the sum is over the cap, or while batteries discharge. With one large farm, the middle answer is "the feeder is truly over its cap", which a checking meter already tells. While the feeder is under its cap, that farm's answer is the same whatever it imports. At the moment when the true draw crosses the cap, its draw is given away, as by any true alarm. A farm that lies can only do what it could by a false report.
+
+Three proofs in a row start discharge, as two meters' do. Steering the true draw exactly to the cap would leave the lift to be read off the sum. So the overload is taken to be a quarter of the cap larger than was shown, and is tested again after 15 minutes.
+
+In the model, with one large farm at 0 to 370 kW and steps to 106, 115 and 140% of the cap, the draw was never over 103% for more than 60 s, and no mean passed the cap. At a true 93% nothing paged or discharged, beside one large farm or two.
+
+**Left.** The excess is shared among large farms by their floors. One that is under its part counts at its whole floor, so with two under their floors at once, an overload within their draws can stay unproved. So can one within the hidden export of a farm that is exporting. Farms of 0.6.0 are not asked.
