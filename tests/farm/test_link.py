@@ -25,6 +25,8 @@ CHANCE = random.Random(0)
 
 
 class BreaksAtPing:
+    datagrams = None
+
     def __init__(self):
         self._welcomes, self._broken = [Welcome(1, 0.01)], asyncio.Event()
 
@@ -63,6 +65,8 @@ def test_a_connection_that_breaks_during_a_ping_leaves_no_watcher_behind():
 
 class Scripted:
     """Says these things, and then nothing, as a paused replica does."""
+
+    datagrams = None
 
     def __init__(self, *messages):
         self._messages, self.sent_s = list(messages), []

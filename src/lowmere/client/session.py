@@ -11,17 +11,19 @@ from pathlib import Path
 from typing import Protocol
 
 from lowmere.client.addresses import Addresses
-from lowmere.client.connection import Connection, Connector
+from lowmere.client.connection import Connection, Connector, DatagramAccess
 from lowmere.client.dials import Dials
 from lowmere.client.silence import SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.live_sum.polled.messages import Poll
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 
 RENEWAL_S = 30.0
+MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
@@ -72,6 +74,16 @@ class Session:
         self._deadline: asyncio.Timeout | None = None  # of the present connection
         self._connection: Connection | None = None
         self._has_hung_up = False  # on the present connection
+        self.address = ""  # of the present connection, once it has said `Hello` there
+        # Told of each connection's address and its offer of datagrams, and of its end with no address.
+        self.on_connection: Callable[[str, DatagramAccess | None], None] = lambda address, access: None
+        self.on_datagram: Callable[[bytes], None] = lambda data: None
+        self._posted: set[asyncio.Task[None]] = set()
+
+    @property
+    def offers_datagrams(self) -> bool:
+        """Whether the relay of the present connection takes datagrams."""
+        return bool(self._connection and self._connection.datagrams)
 
     def report(self, report: messages.HealthReport) -> None:
         """Tell the owner of this if it is news, and tell every later owner too."""
@@ -84,6 +96,26 @@ class Session:
         with contextlib.suppress(OSError):  # The listener hears of it too.
             if self._connection and self.owner:
                 await self._connection.send(message)
+
+    def post(self, datagram: Sealed) -> None:
+        """Send a datagram over the connection, without waiting. It needs no welcome, and may be lost."""
+
+        async def send(connection: Connection) -> None:
+            with contextlib.suppress(OSError):
+                await connection.send(datagram)
+
+        if self._connection and self.address and len(self._posted) < MOST_POSTED:
+            self._posted.add(task := asyncio.create_task(send(self._connection)))
+            task.add_done_callback(self._posted.discard)
+
+    def doubt(self) -> None:
+        """Ping the relay, and leave it unless it answers. A signal is overdue."""
+        self._limits.is_doubted = True
+
+    async def datagram_access(self, address: str) -> DatagramAccess | None:
+        """What another relay offers for datagrams, by a connection on which nothing is said."""
+        async with asyncio.timeout(RENEWAL_S), self._dial(address) as connection:
+            return connection.datagrams
 
     def hang_up(self) -> None:
         """Take nothing more from the present connection, and make another."""
@@ -174,11 +206,14 @@ class Session:
             returning = asyncio.create_task(self._return_to_usual(address, deadline))
             try:
                 await self._greet(connection, deadline)
+                self.address = address
+                self.on_connection(address, connection.datagrams)
                 await self._listen(address, connection, deadline)
             finally:
-                watch.cancel()
-                reporting.cancel()
-                returning.cancel()
+                for task in watch, reporting, returning, *self._posted:
+                    task.cancel()
+                self.address = ""
+                self.on_connection("", None)
 
     async def _greet(self, connection: Connection, deadline: asyncio.Timeout) -> None:
         self.owner = None
@@ -193,6 +228,8 @@ class Session:
                 raise ConnectionResetError("connecting again")
             reply = None
             match message:
+                case Sealed():
+                    self.on_datagram(message.data)
                 case messages.OwnerChanged():
                     await self._greet(connection, deadline)
                 case messages.TryAnother():
@@ -207,7 +244,7 @@ class Session:
                     self._take_welcome(address, message)
                 case _ if self.owner or isinstance(message, messages.NewRoundInputs):
                     reply = self._handler.hear(message)  # A new farm gets its prices before it can take part.
-            is_tick = isinstance(message, messages.Signal | Poll)
+            is_tick = isinstance(message, messages.Signal | Poll | Sealed)
             self._limits.heard(_now_s(), is_tick=is_tick, is_pong=isinstance(message, messages.Pong))
             if isinstance(message, messages.Pong) and not message.fence:
                 self._limits.asked_rest_s = message.rest_s

@@ -29,6 +29,7 @@ class SilenceLimits:
     def __init__(self, patience_s: float) -> None:
         self.patience_s = patience_s
         self.heard_s = 0.0
+        self.is_doubted = False  # A message is overdue by another path, and none has come by this one since.
         self.asked_rest_s = (
             0  # by a crowded relay, between pings. A tick that is overdue does not wait for it.
         )
@@ -53,6 +54,7 @@ class SilenceLimits:
     def heard(self, now_s: float, *, is_tick: bool = False, is_pong: bool = False) -> None:
         """Note a message. Polls and live signals come at every tick, so they are a heartbeat at no cost."""
         self.heard_s, self._pings = now_s, min(self._pings + 1, 100) if is_pong else 0
+        self.is_doubted = False
         if is_pong and not self._is_answered:
             self._is_answered, self._trip_s = True, now_s - self._pinged_s
         if is_tick:
@@ -71,7 +73,7 @@ class SilenceLimits:
         """How long the connection may be silent before a ping, and how long it then has to answer."""
         late_s, is_ticking = max(LATE_S, LATE * self.patience_s), now_s < self._signalled_s + LIFE_S
         silence_s = PERIOD_S + late_s if is_ticking else IDLE_PING_S
-        if is_owed_a_message:
+        if is_owed_a_message := is_owed_a_message or self.is_doubted:
             asked_s = self._pinged_s + min(self.asked_rest_s, PERIOD_S) - self.heard_s
             silence_s = min(silence_s, max(min(self.patience_s, late_s * PING_BACKOFF**self._pings), asked_s))
             self._owed_s = now_s

@@ -64,6 +64,7 @@ class FarmApp:
         dial = self._duplicates.backing_off(self._writer.recording(dialler(self._tls, self._list_cache)))
         # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
+        self.round_client.ticks.record = self._writer.note_sent
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         backup = BackupGuard(driver, passed)
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0

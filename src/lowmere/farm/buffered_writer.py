@@ -18,6 +18,7 @@ from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.live_sum.messages import StockSketch
 from lowmere.core.protocol.live_sum.polled.messages import Report, Stock, TickAnswer
 from lowmere.core.protocol.messages import (
@@ -145,17 +146,20 @@ class BufferedWriter:
         return first, kw[:, 0], kw[:, 1], imports
 
     def recording(self, dial: Connector) -> Connector:
-        """A connector like `dial`, whose connections record every message that they send."""
+        """A connector like `dial`, whose connections record every message that they send.
+
+        A datagram's contents are recorded before it is sealed.
+        """
 
         @contextlib.asynccontextmanager
         async def recorded_dial(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as connection:
 
                 async def send(message: FromFarm) -> None:
-                    if await self.note_sent(address, message):
+                    if isinstance(message, Sealed) or await self.note_sent(address, message):
                         await connection.send(message)
 
-                yield Connection(send, connection.receive)
+                yield connection._replace(send=send)
 
         return recorded_dial
 

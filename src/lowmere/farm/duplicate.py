@@ -52,6 +52,6 @@ class DuplicateDetector:
                             log.error("%s", self.trouble)
                     return message
 
-                yield Connection(connection.send, receive)
+                yield connection._replace(receive=receive)
 
         return patient_dial

@@ -12,13 +12,15 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from lowmere.client.connection import Connector, dialler
+from lowmere.client.datagram_keys import DatagramKeys
 from lowmere.client.session import Session
+from lowmere.client.ticks import Heard, TickClient
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, TickFromFarm
 from lowmere.core.protocol.messages import (
     Check,
     FallBack,
@@ -88,6 +90,9 @@ class RoundClient:
         aside = ImpatientWriter()
         self.link.addresses.write = aside.queued(self.link.addresses.write)
         self._list_cache.write = aside.queued(self._list_cache.write)
+        keys = DatagramKeys(self._list_cache, self.card.key, Path(config.tls.trusted).parent)
+        keys.write = aside.queued(keys.write)
+        self.ticks = TickClient(self.link, keys, clock.uptime_s, self._hear_datagram)
         self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
@@ -139,6 +144,7 @@ class RoundClient:
         """Go by rotated keys, and connect again. The link's TLS context must already hold the new key."""
         self._identity, self._key_changes, self.is_asked_to_rotate = identity, key_changes, False
         self.machine.use_keys(identity)
+        self.ticks.keys.begin_again(identity.card.key)
         self.link.hang_up()
 
     def turn(self, sample: DeviceSample | Sample) -> BatteryCommand:
@@ -155,10 +161,12 @@ class RoundClient:
     async def keep_repeating(self) -> NoReturn:
         """Send the live sum's reports unasked, which saves a poll a tick. Without it, each is polled."""
         self.allow_repeats()
-        while True:
-            # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
-            await asyncio.sleep(min(self.machine.live.repeat_due_s - self._clock.uptime_s(), TICK_S))
-            await self.repeat_if_due()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.ticks.run())
+            while True:
+                # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
+                await asyncio.sleep(min(self.machine.live.repeat_due_s - self._clock.uptime_s(), TICK_S))
+                await self.repeat_if_due()
 
     def allow_repeats(self) -> None:
         """Promise reports while signals come. Otherwise polls are all that shows the owner to be alive."""
@@ -177,7 +185,8 @@ class RoundClient:
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
         hello = self.machine.trust.hello(self.moment(), self._vouched_s(), self._key_changes)
-        return replace(hello, live_sum=self.machine.live.ready(), keeper_nonce=self.machine.keeper.nonce)
+        ready, nonce = self.machine.live.ready(), self.machine.keeper.nonce
+        return replace(hello, live_sum=ready, keeper_nonce=nonce, boot=self.ticks.boot)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """The answer to a message, if any.
@@ -206,6 +215,14 @@ class RoundClient:
         if isinstance(message, Open | NewRoundInputs | SignedOutcome | FallBack | SiteConfig):
             self.news.set()
         return self._react(message) if isinstance(message, Instruction) else None
+
+    def _hear_datagram(self, message: Heard) -> TickFromFarm | None:
+        try:
+            answer = self.hear(message)
+        except ConnectionResetError:
+            self.link.hang_up()
+            return None
+        return answer if isinstance(answer, TickFromFarm) else None
 
     def _take_list(self) -> None:
         """Gives the machine a newer replica list, and has the owner say everything again."""

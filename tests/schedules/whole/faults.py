@@ -107,6 +107,11 @@ class Faults:
             each.close()
         yield
 
+    async def block_udp(self, machine: Machine, _: str) -> Spell:
+        self._loop.udp.blocked[machine] += 1
+        yield
+        self._loop.udp.blocked[machine] -= 1
+
     async def wrong_clock(self, machine: Machine, error_s: float) -> Spell:
         machine.clock_error_s += error_s
         yield

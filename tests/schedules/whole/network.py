@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 
 from tests.schedules.whole.machines import PROCESS, Machine, MachinesLoop, Process
+from tests.schedules.whole.udp import Udp
 
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.2, 30.0
 
@@ -28,6 +29,7 @@ class NetworkLoop(MachinesLoop):
         self.loss = 0.0  # the chance that a packet has to be sent again
         self.sockets: dict[Socket, None] = {}  # those that are open, oldest first
         self._listeners: dict[tuple[str, int], Listener] = {}
+        self.udp = Udp(self, seed)
         self._seed, self._dials = seed, Counter[str]()
 
     def can_reach(self, sender: Machine, receiver: Machine, port: int) -> bool:
@@ -118,6 +120,9 @@ class Socket(asyncio.Transport):
     def write(self, data: bytes) -> None:
         if data and not self.is_closing():
             self._send(bytes(data))
+
+    def get_extra_info(self, name: str, default: object = None) -> object:
+        return (self.peer.process.machine.host, self._port) if name == "peername" else default
 
     def is_closing(self) -> bool:
         return self not in self._loop.sockets

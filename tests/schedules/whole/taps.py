@@ -8,6 +8,9 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from lowmere.client.connection import Connection, Connector, dialler
+from lowmere.client.ticks import TickClient
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.farm.state import Identity
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import Instruction, to_farm
@@ -25,6 +28,35 @@ def _boot_a_copy(client: RoundClient, record: Callable[[NamedTuple], None]) -> N
         assert_a_boot_loosens_nothing(client.machine, client._disk.load(), client.moment())
     except AssertionError as error:
         record(Forgets(str(error)))
+
+
+class _Log(logging.Handler):
+    def __init__(self, record: Callable[[NamedTuple], None]) -> None:
+        super().__init__()
+        self._record = record
+
+    def emit(self, line: logging.LogRecord) -> None:
+        self._record(Logged(PROCESS.get().name, line.getMessage()))
+        if line.exc_info:
+            self._record(Raised("".join(traceback.format_exception(line.exc_info[1]))))
+
+
+@contextlib.contextmanager
+def _datagrams_overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
+    """Each message once, before it is sealed."""
+
+    def reply(routes: FarmRoutes, now_s: float, site_id: str, payload: bytes, reply=FarmRoutes._send, **kind):
+        if (is_sent := reply(routes, now_s, site_id, payload, **kind)) and payload:
+            record(OwnerSaid(routes._fence, site_id, to_farm(payload), None))
+        return is_sent
+
+    def report(ticks: TickClient, message: object, *path: object, report=TickClient.send) -> bool:
+        if is_sent := report(ticks, message, *path):
+            record(FarmSaid(PROCESS.get().machine.name, message))
+        return is_sent
+
+    with patch.object(FarmRoutes, "_send", reply), patch.object(TickClient, "send", report):
+        yield
 
 
 @contextlib.contextmanager
@@ -54,7 +86,8 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
         @contextlib.asynccontextmanager
         async def dial(address: str) -> AsyncIterator[Connection]:
             async def send(message: object) -> None:
-                record(FarmSaid(PROCESS.get().machine.name, message))
+                if not isinstance(message, Sealed):
+                    record(FarmSaid(PROCESS.get().machine.name, message))
                 await connection.send(message)
 
             async with dialler(*arguments)(address) as connection:
@@ -62,20 +95,15 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
 
         return dial
 
-    class Log(logging.Handler):
-        def emit(self, line: logging.LogRecord) -> None:
-            record(Logged(PROCESS.get().name, line.getMessage()))
-            if line.exc_info:
-                record(Raised("".join(traceback.format_exception(line.exc_info[1]))))
-
     log = logging.getLogger("lowmere")
     with (
         patch.object(RelayedSession, "write", write),
+        _datagrams_overheard(record),
         patch.object(RoundClient, "hear", hear),
         patch.object(StateFile, "save", save),
         patch.object(Trust, "use_keys", use_keys),
         patch("lowmere.farm.app.dialler", recording_dialler),
-        patch.multiple(log, handlers=[Log()], propagate=False),
+        patch.multiple(log, handlers=[_Log(record)], propagate=False),
         contextlib.ExitStack() as stack,
     ):
         stack.callback(log.setLevel, log.level)

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.regulator import PERIOD_S
 from tests.schedules.whole import plant
 from tests.schedules.whole.scenario import Fault
 from tests.schedules.whole.visits import run, until
@@ -29,7 +30,8 @@ def test_status_says_why_charging_waits_and_it_resumes_by_the_quarter_hours_end(
         await until(gives_the_reason)
 
         await asyncio.sleep(plant.LEAD_S + INTERVAL_S - world.loop.time())
-        await until(lambda: all_charge() and world.draw_kw > 0.75 * world.feeder.cap_kw)
+        await asyncio.sleep(PERIOD_S + 2)  # for the next signal, and its record
         assert not await gives_the_reason()
+        await until(lambda: all_charge() and world.draw_kw > 0.75 * world.feeder.cap_kw, 48)
 
     run(visit, stored_kwh=(11.0, 12.0))

@@ -12,6 +12,8 @@ from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.protocol.codec import Message, Number, decode, encode
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
@@ -76,6 +78,9 @@ class Hello(Message, frozen=True):
     live_sum: Ready | None = None  # Without it, the farm is absent from the live sum.
     keeper_nonce: KeeperNonce = (
         b""  # drawn at its start. As a keeper it opens only seeds that are bound to this.
+    )
+    boot: Annotated[bytes, Meta(max_length=BOOT_BYTES)] = (
+        b""  # in the nonces of its datagrams, if it sends any
     )
 
 
@@ -387,6 +392,7 @@ FromFarm = (
     | Ack
     | NewerVersion
     | LiveFromFarm
+    | Sealed
 )
 # What a farm's machine acts on.
 Instruction = (
@@ -415,6 +421,7 @@ ToFarm = (
     | Receipt
     | Instruction
     | LiveToFarm
+    | Sealed
 )
 
 

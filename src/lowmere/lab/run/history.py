@@ -342,7 +342,7 @@ def watched(
         on_receive(message := await connection.receive())
         return message
 
-    return Connection(send, receive)
+    return connection._replace(send=send, receive=receive)
 
 
 def name_of(data: bytes) -> str:

@@ -45,6 +45,7 @@ WORKERS_PATH = "/link"
 # A sound farm reports at every tick, so it is pinged only once a report is overdue.
 PING_AFTER_LOOKS = round(TICK_S) + 2
 SILENT_AFTER_LOOKS = PING_AFTER_LOOKS + 4
+IDLE_LOOKS = 60  # more, for a farm that reports by datagram, and so only pings its connection now and then
 _PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
@@ -148,12 +149,13 @@ class PeerSocket:
             return Rejected(0, "malformed", "messages are binary")
         return bytes(message.data)
 
-    def look_for_silence(self) -> bool:
+    def look_for_silence(self, *, sends_datagrams: bool = False) -> bool:
         """Ping a peer that has been quiet, and return whether it is silent. Call it once a second."""
         self._quiet_looks += 1
-        if self._quiet_looks == PING_AFTER_LOOKS:
+        looks = self._quiet_looks - sends_datagrams * IDLE_LOOKS
+        if looks == PING_AFTER_LOOKS:
             self.write(_PING)
-        return self._quiet_looks > SILENT_AFTER_LOOKS
+        return looks > SILENT_AFTER_LOOKS
 
     def reject(self, answer: Rejected) -> None:
         """Send a rejection, and log the peer if no honest farm would have earned it."""
@@ -260,12 +262,14 @@ async def serve(
     is_registered: Callable[[str, bytes], bool] = lambda site_id, key: False,
     workers: Workers | None = None,
     peer_log: RateLimitedLog | None = None,
+    farms_headers: Callable[[str, bytes], Mapping[str, str]] = lambda site_id, key: {},
 ) -> None:
     """Serve farms and meters on a port, until cancelled.
 
     The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
     `on_excess` is given the name and fingerprint of a key with too many connections. `headers` go with
     each answer, and hold the replica list. `most_waiting` and `is_registered` are for `HandshakeLimiter`.
+    `farms_headers` go only to a farm, and are given its name and its key's fingerprint.
     """
     bad_peers = peer_log or RateLimitedLog()
 
@@ -291,13 +295,15 @@ async def serve(
             return web.Response(status=403)
         with contextlib.suppress(ConnectionError):
             websocket.headers.update(headers())
+            if (feeder_id := metered_feeder(certificate)) is None and not is_link:
+                websocket.headers.update(farms_headers(connection.site_id, connection.fingerprint))
             await websocket.prepare(request)
             if is_link and workers:
                 admit()
                 stream = Wire(websocket.send_bytes, partial(receive_bytes, websocket))
                 with contextlib.closing(connection):
                     await workers.serve(connection.fingerprint, stream)
-            elif (feeder_id := metered_feeder(certificate)) is None:
+            elif feeder_id is None:
                 await converse(connection)
             else:
                 await converse_with_meter(feeder_id, connection)

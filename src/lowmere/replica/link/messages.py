@@ -8,6 +8,7 @@ import hashlib
 from bisect import bisect_left
 
 from lowmere.core.protocol.codec import Message
+from lowmere.core.protocol.datagrams.messages import Arrivals, FarmNames, OffersDatagrams, Replies
 from lowmere.core.protocol.messages import Rejected, SignedReplicaList
 from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
 from lowmere.replica.ownership.placement import WorkerId
@@ -25,6 +26,7 @@ class Claims(Message, frozen=True):
     most_waiting: int = 0  # farms that a takeover may bring to its own relay
     replica_list: SignedReplicaList | None = None
     has_missed_a_beat: bool = False  # The store did not take its last heartbeat.
+    takes_datagrams: bool = False
 
 
 class Registered(Message, frozen=True):
@@ -140,7 +142,8 @@ class WrongFormat(Message, frozen=True):
 
 Notice = SentAway | Misbehaved | TooManyConnections | WrongFormat
 _FromWorker = Claims | Registered | Write | Admit | HangUp | ForRelay
-LinkMessage = _FromWorker | Attach | Forward | ForOwner | Detach | Lost | Notice
+_OfDatagrams = OffersDatagrams | FarmNames | Arrivals | Replies
+LinkMessage = _FromWorker | _OfDatagrams | Attach | Forward | ForOwner | Detach | Lost | Notice
 
 
 def key_digest(site_id: str, fingerprint: bytes) -> bytes:

@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.messages import (
@@ -36,6 +37,7 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer, ShareHolder
 from lowmere.replica.owner.clock_check import ClockCheck
+from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.owner.live_sum import LiveSum
 from lowmere.replica.owner.named_farms import NamedFarms
@@ -47,7 +49,7 @@ from lowmere.replica.ownership.clock_guard import ClockGuard, ClockReading, is_i
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.catalogue import FeederConfig, read_feeder_config
 from lowmere.store.client import Client
-from lowmere.store.credentials import Meters
+from lowmere.store.credentials import Meters, Register
 from lowmere.store.feeder_log import FeederLog, Fenced, persist, withdraw_future_rounds
 from lowmere.store.recovery_marker import first_unused_round
 
@@ -107,6 +109,7 @@ class Owner:
         self.unheard: set[str] = set()  # farms that answer no ping
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
+        self.datagrams = DatagramLink(feeder_id, fence, clock, own, self._served)
         self.signals: SignalSender | None = None  # while there is a machine
         self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters, deals)
         self._relays = self.live_sum.relays
@@ -142,7 +145,14 @@ class Owner:
                 self.feedback.inherit(self._clock.now_s(), last.loop)
             lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
             self.signals = signals = SignalSender(
-                self.feeder_id, self.fence, self._own.key, self.feedback, lease, self._clock, self.connections
+                self.feeder_id,
+                self.fence,
+                self._own.key,
+                self.feedback,
+                lease,
+                self._clock,
+                self.connections,
+                self.datagrams,
             )
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._driver.count_at_takeover(machine, head))
@@ -158,6 +168,7 @@ class Owner:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._driver.run(machine, counting))
                 tasks.create_task(signals.run())
+                tasks.create_task(self.datagrams.run())
                 tasks.create_task(self.roster_sync.free_shares())
                 if self.clock_check.guard:
                     tasks.create_task(self._watch_clock(machine))
@@ -237,11 +248,20 @@ class Owner:
                 machine.reject(site_id, message)
             case SiteConfigAck():
                 self.roster_sync.confirmed(site_id, message)
-            case Hello() | Renew():
+            case Hello() | Renew() | Sealed():
                 machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
             case _:
                 machine.received(self._now(), site_id, message)
         self._flush(machine)
+
+    def take_datagrams(self, relay: str, arrivals: list[Arrival]) -> None:
+        """Take farms' datagrams from a relay."""
+        for site_id, message, _ in self.datagrams.take(relay, arrivals):
+            self.live_sum.received(site_id, message)
+
+    def _served(self) -> Register | None:
+        """The register, unless farms must not go by this owner."""
+        return self.roster_sync.register if self.machine and not self.clock_check.is_outvoted else None
 
     def set_silent(self, connection: Peer, is_silent: bool) -> None:
         """Note that a farm has stopped answering pings, or answers again."""
@@ -253,6 +273,7 @@ class Owner:
         if not self._is_current(connection):
             return
         del self.connections[connection.site_id]
+        self.datagrams.routes.left(self._clock.uptime_s(), connection.site_id)
         if self.machine:
             self.machine.participants.left(self._now(), connection.site_id)
             self.live_sum.left(connection.site_id)
@@ -270,6 +291,7 @@ class Owner:
 
     def relay_lost(self, name: str) -> None:
         """Note that the link to a relay has ended, and so its shares are gone."""
+        self.datagrams.unlink(name)
         if self._relays.pop(name, None) and (machine := self.machine):
             machine.relay_lost(self._now(), name)
             self._flush(machine)
@@ -313,7 +335,9 @@ class Owner:
 
     def in_touch(self) -> set[str]:
         """The farms that are connected and answer, or did a moment ago."""
-        return self.machine.participants.in_touch(self._now()) - self.unheard if self.machine else set()
+        if not self.machine:
+            return set()
+        return self.machine.participants.in_touch(self._now()) - self.unheard - self.datagrams.routes.silent
 
     def notice(self) -> None:
         """Note that the operator has changed something, which is then read before the next entry."""

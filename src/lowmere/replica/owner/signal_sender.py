@@ -21,6 +21,7 @@ from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer
+from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.ownership.clock_guard import ClockReading
 from lowmere.runtime.clock import Clock
 from lowmere.store.feeder_log import persist
@@ -71,7 +72,9 @@ class SignalSender:
         lease: Lease,
         clock: Clock,
         connections: Mapping[str, Peer],
+        datagrams: DatagramLink,
     ) -> None:
+        self._datagrams = datagrams
         self._feeder_id, self._fence, self._key = feeder_id, fence, key
         self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections
         self.last: Signal | None = None  # that it sent
@@ -116,11 +119,19 @@ class SignalSender:
         if self._awaits_lease:
             return
         connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
+        connected |= np.array(self._datagrams.reached(site_ids), bool)
+        signals = []
         for recipients, decision in self._feedback.decisions(now_s, connected):
             self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
-            framed = frame(self.last)
-            for site_id in compress(site_ids, recipients.tolist()):
-                self._connections[site_id].write(framed)
+            signals.append((list(compress(site_ids, recipients.tolist())), self.last))
+        for unreached, signal in self._datagrams.signal(signals) if signals else ():
+            self._write_to_sessions(unreached, signal)
+
+    def _write_to_sessions(self, site_ids: list[str], signal: Signal) -> None:
+        """The earlier wire, for farms that send no datagrams. They date a signal by a ping."""
+        framed = frame(signal)
+        for connection in filter(None, map(self._connections.get, site_ids)):
+            connection.write(framed)
 
     def _send_missed_tick(self) -> None:
         if self._awaits_lease:

@@ -18,6 +18,7 @@ from functools import partial
 from typing import NoReturn
 
 from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.datagrams.messages import FarmNames, OffersDatagrams, Replies, Sealed
 from lowmere.core.protocol.messages import (
     MAX_FARM_MESSAGE_BYTES,
     Hello,
@@ -38,6 +39,7 @@ from lowmere.replica.link.batches import LEAST_BEAT_S, Link, Wire
 from lowmere.replica.link.gateway import PeerSocket, RateLimitedLog, frame
 from lowmere.replica.link.greeting import OtherFormat, read_greeting, read_message
 from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.sums import RelaySums
 
 log = logging.getLogger(__name__)
@@ -72,6 +74,7 @@ class _Client:
     worker: _Worker | None = None  # with which it has a session
     session: int = 0
     sums: RelaySums | None = None  # once the owner has admitted it; until then it may be an impostor
+    sends_datagrams: bool = False  # by its last `Hello`
 
 
 @dataclass(eq=False)
@@ -110,6 +113,7 @@ class Relay:
         self._pong = frame(Pong())
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
+        self.datagrams = DatagramPort(config, index, uptime_s)
         self._kept.on_change.add(self._take_list)
 
     async def run(self) -> None:
@@ -118,6 +122,7 @@ class Relay:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.keep_watch())
             tasks.create_task(self.report_silent_farms())
+            tasks.create_task(self.datagrams.run())
             await gateway.serve(
                 config.member.listen_host,
                 config.farm_port + index,
@@ -130,6 +135,7 @@ class Relay:
                 self._is_registered,
                 gateway.Workers(self._is_listed, self.serve_worker),
                 _WorkersLog(self._tell_own_worker),
+                self.datagrams.key_header,
             )
 
     async def keep_watch(self) -> NoReturn:
@@ -151,7 +157,12 @@ class Relay:
             await asyncio.sleep(SILENCE_LOOK_S)
             for worker in self._workers.values():
                 farms = (each for each in worker.clients.values() if each.sums)
-                silent = frozenset(each.session for each in farms if each.socket.look_for_silence())
+                takes_datagrams = bool(worker.claims and worker.claims.takes_datagrams)
+                silent = frozenset(
+                    farm.session
+                    for farm in farms
+                    if farm.socket.look_for_silence(sends_datagrams=takes_datagrams and farm.sends_datagrams)
+                )
                 if silent != worker.silent:
                     worker.silent = silent
                     self._tell_of_lost([worker])
@@ -193,7 +204,7 @@ class Relay:
         match first := read_greeting(data, socket.site_id, self._enrolment_key):
             case Hello():
                 farm.feeder = feeder = self._feeder(first.card.feeder_id)
-                feeder.farms[farm] = None
+                feeder.farms[farm], farm.sends_datagrams = None, bool(first.boot)
                 self._introduce(farm, feeder, data)
                 return first.card
             case Renew() if worker := self._workers.get(self._place):
@@ -235,12 +246,15 @@ class Relay:
             farm.socket.write(self._pong)
             if message.wall_s is None:
                 return
-        if farm.sums and isinstance(message, Held):
+        if isinstance(message, Sealed):
+            self.datagrams.take(message.data, farm.socket)
+        elif farm.sums and isinstance(message, Held):
             farm.sums.from_farm(farm.session, farm.socket.site_id, message)
         elif farm.worker:
             farm.worker.link.send(wire.Forward(farm.session, data), _size(data))
         elif isinstance(message, Hello) and isinstance(data, bytes):
             if message.card == card:
+                farm.sends_datagrams = bool(message.boot)
                 self._introduce(farm, feeder, data)
             else:  # Only the first card was verified, and new keys need a new connection.
                 self._hang_up(farm)
@@ -343,6 +357,8 @@ class Relay:
                 sums.from_owner(message.message)
             case wire.HangUp() if client := worker.clients.get(message.session):
                 self._hang_up(client)
+            case FarmNames() | Replies() if worker.claims:
+                self.datagrams.from_worker(worker.link, message)
             case wire.Registered():
                 worker.registered = message
             case wire.Claims():
@@ -362,6 +378,9 @@ class Relay:
         worker.link.is_local = claims.worker.replica == self._place[0]
         if place == self._place:  # Another's word would outlast its revocation.
             self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting or self._most_waiting
+        self.datagrams.keep_only(worker.link, claims.fences)
+        if is_first and claims.takes_datagrams:
+            worker.link.send(OffersDatagrams())
         if is_first:
             if earlier := self._workers.pop(place, None):
                 self._lose(earlier)
@@ -374,6 +393,7 @@ class Relay:
 
     def _lose(self, worker: _Worker) -> None:
         worker.link.close()
+        self.datagrams.keep_only(worker.link, {})
         if worker.claims:
             place = worker.claims.worker.replica, worker.claims.worker.index
             if self._workers.get(place) is worker:

@@ -288,6 +288,7 @@ class Worker:
             waiting,
             self._own.replica_list,
             self._has_missed_a_beat,
+            takes_datagrams=True,
         )
 
     def _take_notice(self, notice: wire.Notice | wire.Lost) -> None:

@@ -6,11 +6,12 @@ import itertools
 import logging
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.datagrams.messages import Arrivals, OffersDatagrams
 from lowmere.core.protocol.messages import Rejected
 from lowmere.core.protocol.relay.messages import ToRelay
 from lowmere.replica.config import ReplicaConfig
@@ -61,6 +62,7 @@ class _LinkedRelay:
     silent: frozenset[int] = frozenset()  # sessions
     lost: frozenset[WorkerId] = frozenset()
     unanswered: int = 0  # of our `ForRelay`
+    offers_datagrams: bool = False
 
 
 class RelayLinks:
@@ -98,10 +100,13 @@ class RelayLinks:
                 relay.link.send(registered, len(registered.digests))
         if claims == self._claims:
             return
-        has_left_any, self._claims = not self._claims.fences.items() <= claims.fences.items(), claims
+        before, self._claims = self._claims.fences, claims
+        has_left_any = not before.items() <= claims.fences.items()
+        taken = [feeder_id for feeder_id, fence in claims.fences.items() if before.get(feeder_id) != fence]
         for relay in self._relays:
             relay.link.beat_s = claims.beat_s
             relay.link.send(claims)
+            self._link_datagrams(relay, taken)
             for number, session in list(relay.sessions.items()) if has_left_any else ():
                 if self._is_outdated(session):
                     relay.sessions.pop(number).end()
@@ -173,6 +178,11 @@ class RelayLinks:
                 session.deliver(message.data)
             case wire.ForOwner():
                 self._take_sums(relay, message)
+            case Arrivals() if not self._is_outdated(message):
+                self._take_arrivals(relay, message)
+            case OffersDatagrams():
+                relay.offers_datagrams = True
+                self._link_datagrams(relay, self._claims.fences)
             case wire.Attach() if not self._is_outdated(message):
                 holder = ShareHolder(relay.name, partial(self._ask, relay))
                 relay.sessions[message.session] = begun = RelayedSession(
@@ -208,7 +218,18 @@ class RelayLinks:
             except Exception:  # The link carries other feeders too.
                 log.exception("passing over a message from relay %s", relay.name, extra=owner.fields)
 
-    def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner) -> bool:
+    def _link_datagrams(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
+        for owner in filter(None, map(self._owner_of, feeder_ids)) if relay.offers_datagrams else ():
+            owner.datagrams.link(relay.name, relay.link)
+
+    def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:
+        if owner := self._owner_of(batch.feeder_id):
+            try:
+                owner.take_datagrams(relay.name, batch.arrivals)
+            except Exception:  # The link carries other feeders too.
+                log.exception("passing over datagrams from relay %s", relay.name, extra=owner.fields)
+
+    def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner | Arrivals) -> bool:
         return bool(session.fence) and self._claims.fences.get(session.feeder_id) != session.fence
 
     async def _begin_safely(self, session: RelayedSession, first: bytes | Rejected | None) -> None:

@@ -27,10 +27,12 @@ async def open_websocket(
     max_message_bytes: int,
     kept: ReplicaListCache | None = None,
     path: str = "/",
+    on_answer: Callable[[KeyedResponse], None] | None = None,
 ) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
     """A connection to host:port. Raises OSError if there is none to be had.
 
     With `kept`, the worker's key must be in the replica list, and the connection is cut once it no longer is.
+    `on_answer` is given the answer that opened it.
     """
     responses: list[KeyedResponse] = []
 
@@ -57,6 +59,8 @@ async def open_websocket(
             contextlib.closing(responses[-1]),  # or aiohttp logs an error when it is collected
             _only_while_listed(responses[-1], kept) if kept else contextlib.nullcontext(),
         ):
+            if on_answer:
+                on_answer(responses[-1])
             yield websocket
 
 

@@ -100,7 +100,12 @@ class ProgressRecorder:
             return
         clock = self._owner.clock_check
         is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
-        state = machine.round, self._owner.clock_check.doubt, len(self._owner.unheard), is_upheld
+        state = (
+            machine.round,
+            self._owner.clock_check.doubt,
+            len(self._owner.unheard) + len(self._owner.datagrams.routes.silent),
+            is_upheld,
+        )
         if state == self._rested_state and time.monotonic() < self._rested_until_s:
             return
         if self._inherited is None:

@@ -1,0 +1,160 @@
+"""A farm's reports and signals, as sealed datagrams: a `FarmDatagrams`, joined to its sockets and its clock.
+
+It needs no planner and no disk, and goes on while the farm has no session with an owner.
+"""
+
+import asyncio
+import contextlib
+import math
+import random
+import secrets
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from lowmere.client.connection import DatagramAccess
+from lowmere.client.datagram_keys import DatagramKeys
+from lowmere.client.session import Session
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.datagrams.farm import FarmDatagrams
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.datagrams.retries import Path
+from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES
+from lowmere.core.protocol.live_sum.messages import EntryAnswer, TickFromFarm, TickToFarm
+from lowmere.core.protocol.messages import Pong, Signal
+from lowmere.core.secagg.live.values import TICK_S
+from lowmere.runtime import udp
+
+KNOCK_AFTER_S = TICK_S + 1  # from a report, if no other has followed it
+FETCH_WITHIN_S = 40.0  # Each missing key is fetched at a random time within this, one after another.
+FETCH_AGAIN_S = 600.0  # from a replica that gave none
+
+Heard = Pong | Signal | TickToFarm
+
+
+class TickClient:
+    """Sends a report or a knock in each tick, and passes the replies to `hear`. Keep `run` going."""
+
+    def __init__(
+        self,
+        session: Session,
+        keys: DatagramKeys,
+        uptime_s: Callable[[], float],
+        hear: Callable[[Heard], TickFromFarm | None],
+    ) -> None:
+        """`hear` returns what is to be sent in answer, if anything. A signal comes after its `Pong`."""
+        self.keys, self._session, self._uptime_s, self._hear = keys, session, uptime_s, hear
+        self.machine = FarmDatagrams(secrets.token_bytes(BOOT_BYTES))
+        self.is_running = False
+        # Awaited before each message is first sent, with the address of the session's relay.
+        self.record: Callable[[str, TickFromFarm], Awaitable[object]] | None = None
+        self._send_udp: Callable[[str, int, bytes], None] | None = None
+        self._unsent: deque[tuple[TickFromFarm, Path | None]] = deque()  # with the path of its question
+        self._knock_s = -math.inf
+        self._has_work = asyncio.Event()
+        keys.on_change, session.on_connection = self._use_keys, self._connected
+        session.on_datagram = self.received
+        self._use_keys()
+
+    @property
+    def boot(self) -> bytes:
+        """What a `Hello` says of the farm's datagrams: nothing, unless this connection's relay takes them."""
+        return self.machine.boot if self.is_running and self._session.offers_datagrams else b""
+
+    @property
+    def is_answered(self) -> bool:
+        """Whether an owner has answered a datagram in the last tick."""
+        return self.machine.retries.is_answered(self._uptime_s())
+
+    def send(self, message: TickFromFarm, asked_by: Path | None = None) -> bool:
+        """Send a report or a keeper's answer. False if there is no way to, but over the session."""
+        if not (self.is_running and self.keys.by_address):
+            return False
+        if isinstance(message, EntryAnswer) and not asked_by:
+            return False
+        self._unsent.append((message, asked_by))
+        self._has_work.set()
+        return True
+
+    async def run(self) -> NoReturn:
+        """Send what is due, until cancelled."""
+        self.is_running = True
+        try:
+            with udp.client(self.received) as self._send_udp:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._keep_fetching_keys())
+                    while True:
+                        await self.send_due()
+                        due_s = min(self._knock_s, self.machine.retries.due_s)
+                        with contextlib.suppress(TimeoutError):
+                            async with asyncio.timeout(due_s - self._uptime_s()):
+                                await self._has_work.wait()
+        finally:
+            self.is_running, self._send_udp = False, None
+
+    async def send_due(self) -> None:
+        """Send what has been given to `send`, and any knock or retry that is due."""
+        machine = self.machine
+        self._has_work.clear()
+        while self._unsent:
+            message, asked_by = self._unsent.popleft()
+            if self.record:
+                await self.record(self._session.address, message)
+            if not isinstance(message, EntryAnswer):
+                machine.report(self._uptime_s(), encode(message), is_kept=bool(message.shares))
+                self._knock_s = self._uptime_s() + KNOCK_AFTER_S
+            elif asked_by:
+                machine.answer(self._uptime_s(), asked_by, encode(message))
+        if (now_s := self._uptime_s()) >= self._knock_s:
+            machine.report(now_s, b"", is_kept=False)
+            self._knock_s = now_s + TICK_S
+        if now_s >= machine.retries.due_s:
+            machine.retry(now_s)
+            if not self.is_answered:
+                self._session.doubt()
+        self._flush()
+
+    def received(self, data: bytes) -> None:
+        """Take a datagram, from either transport."""
+        due_s = self.machine.retries.due_s
+        if not (reply := self.machine.received(self._uptime_s(), data)):
+            return
+        self._flush()
+        for message in reply.messages:
+            if isinstance(message, Heard) and (answer := self._hear(message)):
+                self.send(answer, reply.path)
+        if self.machine.retries.due_s < due_s:
+            self._has_work.set()
+
+    def _connected(self, address: str, access: DatagramAccess | None) -> None:
+        if address:
+            self.keys.learn(address, access)
+        self.machine.connected(self._uptime_s(), address)
+        self._flush()
+
+    def _use_keys(self) -> None:
+        self.machine.use_keys({address: each.key for address, each in self.keys.by_address.items()})
+
+    def _flush(self) -> None:
+        for path, data in self.machine.outbox():
+            if path.is_tls and self.is_running:
+                self._session.post(Sealed(data))
+            elif self._send_udp and (access := self.keys.by_address.get(path.address)):
+                self._send_udp(access.ip, access.port, data)
+
+    async def _keep_fetching_keys(self) -> NoReturn:
+        """Only while all is well, since each takes a handshake."""
+        chance, asked_s = random.Random(), dict[str, float]()
+        while True:
+            await asyncio.sleep(chance.uniform(0, FETCH_WITHIN_S))
+            now_s, known = self._uptime_s(), self._session.addresses.all()
+            missing = [
+                address
+                for address in known
+                if address not in self.keys.by_address
+                and now_s > asked_s.get(address, -math.inf) + FETCH_AGAIN_S
+            ]
+            if missing and self._session.owner and self.is_answered:
+                asked_s[address := chance.choice(missing)] = now_s
+                with contextlib.suppress(OSError):
+                    self.keys.learn(address, await self._session.datagram_access(address))

@@ -1,0 +1,192 @@
+"""An owner's routes to its farms, as a pure machine: arrivals in, replies for each relay out.
+
+A route is a farm's last datagram through one relay. The owner stamps it with its own uptime, which it read
+after the farm had sent it. So each reply tells the farm how old a signal can be at most (P8).
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.datagrams.messages import REORDERING, ROUTE_LIFE_S, Arrival, Replies, receipt_of
+from lowmere.core.protocol.datagrams.sealing import split_header, with_any_key
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, Signal
+from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S
+
+SAME_TICK_S = 0.8 * TICK_S  # Replies go by every route that a farm used so long before its last one.
+# Another computer with a farm's keys is served once the first has been silent for so long, and so is absent
+# from the live sum. Otherwise both could use a grant that was counted once.
+OTHER_BOOT_S = (LATE_TICKS + 2) * TICK_S
+IDLE_AFTER_S = PERIOD_S + 1  # with no signal for any farm, after which each request is answered at once
+OVERDUE_S = TICK_S + 0.25  # since a farm's last datagram
+
+
+@dataclass(slots=True)
+class _Route:
+    header: bytes
+    stamp: int
+    heard_s: float
+
+
+class _Signalled(NamedTuple):
+    at_s: float
+    receipt: int
+    payload: bytes
+
+
+@dataclass(slots=True)
+class _Farm:
+    """The one boot of a farm that is served."""
+
+    boot: bytes
+    heard_s: float  # when it greeted us, or its newest datagram came
+    newest: int = -1  # counter
+    routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
+    signalled: _Signalled | None = None
+
+
+class FarmRoutes:
+    """Takes farms' datagrams from any relay, and addresses the replies. Times are the owner's uptime."""
+
+    def __init__(self, feeder_id: str, fence: int) -> None:
+        self._feeder_id, self._fence = feeder_id, fence
+        self._sites: Mapping[bytes, str] = {}  # by name
+        self._farms: dict[str, _Farm] = {}
+        self._unanswered: dict[str, None] = {}  # the farms that have had no signal since their last datagram
+        self._signalled_s = -math.inf
+        self._expected: OrderedDict[str, None] = (
+            OrderedDict()
+        )  # the farms to hear from, longest unheard first
+        self._overdue: dict[str, None] = {}  # at the last look
+        self.silent: set[str] = set()
+        self._outbox: dict[tuple[str, bytes, bool], list[tuple[bytes, int]]] = {}
+
+    def register(self, sites: Mapping[bytes, str]) -> None:
+        """Serve these names, each for its site. A farm whose name has gone loses its routes."""
+        self._sites = sites
+        for site_id, farm in self._farms.items():
+            farm.routes = {way: r for way, r in farm.routes.items() if self._site_of(r.header) == site_id}
+
+    def greeted(self, now_s: float, site_id: str, boot: bytes) -> None:
+        """Serve the boot that has just been given the farm's session. With none, serve only that session."""
+        if site_id not in self._farms or self._farms[site_id].boot != boot:
+            self._farms[site_id] = _Farm(boot, now_s)
+        self._farms[site_id].heard_s = now_s
+        self._expect(site_id)
+        if not boot:
+            self._farms[site_id].heard_s = math.inf
+            del self._expected[site_id]
+
+    def left(self, now_s: float, site_id: str) -> None:
+        """Note that a farm's session has ended, and so has its TLS connection."""
+        if farm := self._farms.get(site_id):
+            farm.routes = {way: route for way, route in farm.routes.items() if not way[1]}
+            farm.heard_s = min(farm.heard_s, now_s)
+
+    def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
+        """The site that a datagram speaks for; None if it may speak for none."""
+        if not (site_id := self._site_of(arrival.header)):
+            return None
+        (_, boot, counter), heard_s = split_header(arrival.header), now_s - arrival.age_s
+        farm = self._farms.get(site_id)
+        if not farm or (farm.boot != boot and heard_s > farm.heard_s + OTHER_BOOT_S):
+            farm = self._farms[site_id] = _Farm(boot, heard_s)
+        if farm.boot != boot or counter <= farm.newest - REORDERING:
+            return None
+        is_new = not self.reaches(now_s, site_id)
+        if counter > farm.newest:
+            farm.newest, farm.heard_s = counter, max(heard_s, farm.heard_s)
+            self._expect(site_id)
+        known = farm.routes.get(way := (relay, arrival.is_over_tls))
+        if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > arrival.header):
+            route = farm.routes[way] = _Route(arrival.header, math.ceil(now_s * STEPS_PER_S), heard_s)
+            last = farm.signalled
+            if last and last.receipt != arrival.receipt and now_s < last.at_s + PERIOD_S:
+                self._reply(relay, route, last.payload, is_signal=True)
+            elif is_new or now_s > self._signalled_s + IDLE_AFTER_S:
+                self._reply(relay, route, b"", is_signal=False)
+            else:
+                self._unanswered[site_id] = None
+        return site_id
+
+    def reaches(self, now_s: float, site_id: str) -> bool:
+        """Whether a reply can be sent to this farm."""
+        farm = self._farms.get(site_id)
+        return bool(farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S)
+
+    def send(self, now_s: float, site_ids: Iterable[str], payload: bytes) -> list[str]:
+        """Send these farms a payload that is no signal. Returns those that have no route."""
+        return [each for each in site_ids if not self._send(now_s, each, payload, is_signal=False)]
+
+    def signal(self, now_s: float, site_ids: Iterable[str], signal: Signal) -> list[str]:
+        """Send these farms a signal. Returns those that have no route. Call `end_signals` after the last."""
+        signalled, unreached = _Signalled(now_s, receipt_of(signal), encode(signal)), []
+        for site_id in site_ids:
+            if self._send(now_s, site_id, signalled.payload, is_signal=True):
+                self._farms[site_id].signalled = signalled
+                self._unanswered.pop(site_id, None)
+            else:
+                unreached.append(site_id)
+        return unreached
+
+    def end_signals(self, now_s: float) -> None:
+        """Tell the farms that got none of these signals that they were heard, so that they don't retry."""
+        self.send(now_s, self._unanswered, b"")
+        self._unanswered, self._signalled_s = {}, now_s
+
+    def look(self, now_s: float) -> None:
+        """Find the silent farms. Call it once a second.
+
+        An overdue farm is first answered again, which makes it repeat a report that was lost.
+        """
+        self.silent.update(self._overdue)
+        self._overdue = {}
+        for site_id in self._expected:
+            if now_s <= self._farms[site_id].heard_s + OVERDUE_S:
+                break
+            self._overdue[site_id] = None
+        for site_id in self._overdue:
+            del self._expected[site_id]
+        self.send(now_s, self._overdue, b"")
+
+    def lose(self, relay: str) -> None:
+        """Forget the routes through a relay."""
+        for farm in self._farms.values():
+            farm.routes = {way: route for way, route in farm.routes.items() if way[0] != relay}
+
+    def outbox(self) -> list[tuple[str, Replies]]:
+        """The replies to send since the last call, each with its relay."""
+        outbox, self._outbox = self._outbox, {}
+        return [
+            (relay, Replies(self._feeder_id, self._fence, payload, is_signal, requests))
+            for (relay, payload, is_signal), requests in outbox.items()
+        ]
+
+    def _site_of(self, header: bytes) -> str | None:
+        name = split_header(header)[0]
+        return self._sites.get(name) or self._sites.get(with_any_key(name))
+
+    def _expect(self, site_id: str) -> None:
+        self._expected[site_id] = None
+        self._expected.move_to_end(site_id)
+        self._overdue.pop(site_id, None)
+        self.silent.discard(site_id)
+
+    def _send(self, now_s: float, site_id: str, payload: bytes, *, is_signal: bool) -> bool:
+        if not self.reaches(now_s, site_id):
+            return False
+        farm = self._farms[site_id]
+        if len(farm.routes) > 1:
+            newest = max(farm.routes.values(), key=lambda route: route.header)  # which no replay can be
+            since_s = newest.heard_s - SAME_TICK_S
+            farm.routes = {way: route for way, route in farm.routes.items() if route.heard_s >= since_s}
+        for (relay, _), route in farm.routes.items():
+            self._reply(relay, route, payload, is_signal=is_signal)
+        return True
+
+    def _reply(self, relay: str, route: _Route, payload: bytes, *, is_signal: bool) -> None:
+        self._outbox.setdefault((relay, payload, is_signal), []).append((route.header, route.stamp))

@@ -1,0 +1,192 @@
+"""A relay's book of farms' datagrams, as a pure machine: which it takes, and where their replies go.
+
+It can't be used to flood a third party. What does not open gets nothing, each nonce is taken once, and a
+nonce earns only a few replies, at the address that it came from.
+"""
+
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
+
+from lowmere.core.protocol.datagrams.messages import (
+    REORDERING,
+    REQUEST,
+    SIGNALS_PER_NONCE,
+    STAMP_BYTES,
+    WAIT_STEP_S,
+    Arrival,
+    Replies,
+)
+from lowmere.core.protocol.datagrams.sealing import (
+    NAME_BYTES,
+    NONCE_BYTES,
+    Sealer,
+    farm_key,
+    header_of,
+    split_header,
+    with_any_key,
+)
+from lowmere.core.secagg.live.values import CARRY_TICKS, TICK_S
+
+REQUESTS_PER_TICK = 6  # from one boot of a farm
+MOST_BOOTS = 3  # of one farm at a time. Each is counted apart, so that an old one's replays cost it nothing.
+REPLIES_PER_NONCE = 128  # other than signals: the largest feeder's entry for a keeper, once a second
+KEPT_S = CARRY_TICKS * TICK_S  # for which a farm's last report is kept for a new owner
+_NONCES = 2 ** (8 * NONCE_BYTES)
+
+Sender = TypeVar("Sender")  # where a datagram came from, which is where its replies go
+
+
+@dataclass(slots=True)
+class _Request(Generic[Sender]):
+    sender: Sender
+    signals_left: int = SIGNALS_PER_NONCE
+    others_left: int = REPLIES_PER_NONCE
+
+
+@dataclass(slots=True)
+class _Boot(Generic[Sender]):
+    """One run of a farm's program."""
+
+    counted_from_s: float
+    count: int = 0  # of its requests since then
+    newest: int = 0  # counter
+    seen: int = 0  # bit n is set if the counter n before the newest has been taken, as in RFC 4303
+    requests: dict[bytes, _Request[Sender]] = field(default_factory=dict)  # the last few, by header
+    last: tuple[float, Arrival] | None = None
+    last_report: tuple[float, Arrival] | None = None
+
+    def admits(self, now_s: float, counter: int) -> bool:
+        """Whether a request is new, and within the limit. If so, it is counted."""
+        if now_s >= self.counted_from_s + TICK_S:
+            self.counted_from_s, self.count = now_s, 0
+        behind = self.newest - counter
+        if (
+            self.count >= REQUESTS_PER_TICK
+            or behind >= REORDERING
+            or (behind >= 0 and self.seen >> behind & 1)
+        ):
+            return False
+        if behind < 0:
+            self.newest, self.seen = counter, (self.seen << min(-behind, REORDERING)) % 2**REORDERING
+        self.seen |= 1 << max(behind, 0)
+        self.count += 1
+        return True
+
+
+@dataclass(slots=True)
+class _Farm(Generic[Sender]):
+    sealer: Sealer
+    boots: dict[bytes, _Boot[Sender]] = field(default_factory=dict)
+
+    def boot(self, now_s: float, boot: bytes) -> _Boot[Sender] | None:
+        """The record of a boot, if it has one or there is room. Only an idle one makes way."""
+        if boot not in self.boots:
+            if len(self.boots) >= MOST_BOOTS:
+                idlest = min(self.boots, key=lambda each: self.boots[each].counted_from_s)
+                if now_s < self.boots[idlest].counted_from_s + 2 * TICK_S:
+                    return None
+                del self.boots[idlest]
+            self.boots[boot] = _Boot(now_s)
+        return self.boots[boot]
+
+
+class ReplyBook(Generic[Sender]):
+    """Opens registered farms' datagrams, and seals owners' replies. Times are the relay's uptime."""
+
+    def __init__(self, replica_secret: bytes, first_nonce: bytes) -> None:
+        """`first_nonce` must be random, since a replica's relays share its keys, and outlive none of them."""
+        self._secret, self._nonce = replica_secret, int.from_bytes(first_nonce)
+        self._names: dict[str, bytes] = {}  # joined, by feeder
+        self._feeders: dict[bytes, str] = {}  # by name
+        self._farms: dict[str, dict[bytes, _Farm[Sender]]] = {}  # that have been heard, by feeder and name
+
+    def register(self, feeder_id: str, names: bytes) -> None:
+        """Serve these names for a feeder, joined, in place of its last ones."""
+        if names == (before := self._names.get(feeder_id, b"")):
+            return
+        for name in _each_name(before):
+            if self._feeders.get(name) == feeder_id:
+                del self._feeders[name]
+        self._names[feeder_id] = names
+        self._feeders.update(dict.fromkeys(_each_name(names), feeder_id))
+        farms = self._farms.get(feeder_id, {})
+        self._farms[feeder_id] = {name: farms[name] for name in farms if self._feeder_of(name) == feeder_id}
+
+    def take(
+        self, now_s: float, data: bytes, sender: Sender, is_over_tls: bool
+    ) -> tuple[str, Arrival] | None:
+        """A datagram's feeder and contents; None if it is junk, forged, repeated or one too many."""
+        name, boot, counter = split_header(header := header_of(data))
+        if not header or not (feeder_id := self._feeder_of(name)):
+            return None
+        farm = self._farms[feeder_id].get(name) or _Farm(Sealer(farm_key(self._secret, name)))
+        contents = farm.sealer.open_request(data)
+        if contents is None or len(contents) < REQUEST.size:
+            return None
+        self._farms[feeder_id][name] = farm
+        if not (run := farm.boot(now_s, boot)) or not run.admits(now_s, counter):
+            return None
+        run.requests[header] = _Request(sender)
+        if len(run.requests) > REQUESTS_PER_TICK:
+            del run.requests[next(iter(run.requests))]
+        receipt, is_kept, waited = REQUEST.unpack_from(contents)
+        arrival = Arrival(header, receipt, contents[REQUEST.size :], is_over_tls, waited * WAIT_STEP_S)
+        if counter == run.newest:
+            run.last = now_s, arrival
+            run.last_report = run.last if is_kept else run.last_report
+        return feeder_id, arrival
+
+    def seal(self, replies: Replies) -> list[tuple[Sender, bytes]]:
+        """The datagrams to send, each with the sender of the request that it answers."""
+        farms, sealed = self._farms.get(replies.feeder_id, {}), []
+        for header, stamp in replies.requests:
+            name, boot, _ = split_header(header)
+            if not ((farm := farms.get(name)) and (run := farm.boots.get(boot))):
+                continue
+            if not (request := run.requests.get(header)):
+                continue
+            if replies.is_signal:
+                request.signals_left = left = request.signals_left - 1
+            else:
+                request.others_left = left = request.others_left - 1
+            if left >= 0:
+                self._nonce = (self._nonce + 1) % _NONCES
+                nonce, contents = (
+                    self._nonce.to_bytes(NONCE_BYTES),
+                    stamp.to_bytes(STAMP_BYTES) + replies.payload,
+                )
+                sealed.append((request.sender, farm.sealer.seal_reply(nonce, header[NAME_BYTES:], contents)))
+        return sealed
+
+    def replay(self, now_s: float, feeder_id: str) -> list[Arrival]:
+        """For a feeder's new owner: each farm's last report and last datagram, with their ages."""
+        kept = [
+            (at_s, arrival)
+            for farm in self._farms.get(feeder_id, {}).values()
+            for run in farm.boots.values()
+            for at_s, arrival in filter(None, dict.fromkeys((run.last_report, run.last)))
+            if now_s <= at_s + KEPT_S
+        ]
+        return [
+            replace(arrival, age_s=now_s - at_s) for at_s, arrival in sorted(kept, key=lambda each: each[0])
+        ]
+
+    def feeder_ids(self) -> list[str]:
+        """The feeders that have been registered."""
+        return list(self._names)
+
+    def forget_idle(self, now_s: float, feeder_id: str) -> None:
+        """Drop the farms of a feeder that have sent nothing here for KEPT_S."""
+        farms = self._farms.get(feeder_id, {})
+        for name, farm in list(farms.items()):
+            if not any(run.last and now_s <= run.last[0] + KEPT_S for run in farm.boots.values()):
+                del farms[name]
+
+    def _feeder_of(self, name: bytes) -> str | None:
+        return self._feeders.get(name) or self._feeders.get(with_any_key(name))
+
+
+def _each_name(names: bytes) -> list[bytes]:
+    return [names[start : start + NAME_BYTES] for start in range(0, len(names), NAME_BYTES)]

@@ -1,0 +1,123 @@
+"""An owner's datagrams: its `FarmRoutes`, joined to the register, the clock and the links to the relays."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from typing import NoReturn, cast
+
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames
+from lowmere.core.protocol.datagrams.owner import FarmRoutes
+from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
+from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickToFarm
+from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.signal_messages import Signal
+from lowmere.replica.link.batches import Link
+from lowmere.replica.owner.roster_sync import is_shut_out
+from lowmere.runtime.clock import Clock
+from lowmere.store.credentials import Register
+
+LOOK_S = 1.0
+_REQUEST_BYTES = NAME_BYTES + 20  # on a link, roughly
+
+
+class DatagramLink:
+    """Hears and answers farms through any relay, whether or not they have greeted this owner."""
+
+    def __init__(
+        self,
+        feeder_id: str,
+        fence: int,
+        clock: Clock,
+        own: Credentials,
+        register: Callable[[], Register | None],
+    ) -> None:
+        """`register` gives the present one; or None while no farm may be served."""
+        self._feeder_id, self._fence, self._clock = feeder_id, fence, clock
+        self._own, self._read_register = own, register
+        self.routes = FarmRoutes(feeder_id, fence)
+        self._register: Register | None = None
+        self._names = FarmNames(feeder_id, fence, b"")
+        self._relays: dict[str, Link] = {}  # by name
+
+    async def run(self) -> NoReturn:
+        """Look for silent farms, until cancelled."""
+        while True:
+            await asyncio.sleep(LOOK_S)
+            self.follow_register()
+            self.routes.look(self._clock.uptime_s())
+            self._flush()
+
+    def link(self, relay: str, link: Link) -> None:
+        """Serve farms through a relay that takes datagrams. Call it only once the feeder is claimed there."""
+        if relay not in self._relays:
+            self.follow_register()
+            self._relays[relay] = link
+            link.send(self._names, len(self._names.names))
+
+    def unlink(self, relay: str) -> None:
+        """Note that the link to a relay has ended."""
+        if self._relays.pop(relay, None):
+            self.routes.lose(relay)
+
+    def follow_register(self) -> None:
+        """Serve only the keys that the register now admits, and tell the relays of any change."""
+        if (register := self._read_register()) is self._register:
+            return
+        self._register, sites = register, self._sites_by_name(register) if register else {}
+        self.routes.register(sites)
+        if register and (names := b"".join(sites)) != self._names.names:
+            self._names = FarmNames(self._feeder_id, self._fence, names)
+            for link in self._relays.values():
+                link.send(self._names, len(names))
+
+    def greeted(self, site_id: str, boot: bytes) -> None:
+        """Note the `boot` in the greeting of a farm that has been admitted."""
+        self.follow_register()
+        self.routes.greeted(self._clock.uptime_s(), site_id, boot)
+
+    def take(self, relay: str, arrivals: list[Arrival]) -> list[tuple[str, TickFromFarm, float]]:
+        """The messages in a relay's datagrams, each with its site and its age. Others are passed over."""
+        self.follow_register()
+        now_s, heard = self._clock.uptime_s(), []
+        for arrival in arrivals:
+            if (site_id := self.routes.take(now_s, relay, arrival)) and arrival.payload:
+                try:
+                    message = decode(arrival.payload, cast(type[TickFromFarm], TickFromFarm))
+                except Malformed:
+                    continue
+                heard.append((site_id, message, arrival.age_s + arrival.waited_s))
+        self._flush()
+        return heard
+
+    def reached(self, site_ids: Iterable[str]) -> list[bool]:
+        """Whether each of these farms can be sent a reply."""
+        self.follow_register()
+        now_s = self._clock.uptime_s()
+        return [self.routes.reaches(now_s, site_id) for site_id in site_ids]
+
+    def send(self, site_ids: Iterable[str], message: TickToFarm) -> list[str]:
+        """Send a message in reply to these farms' last datagrams. Returns the farms that have no route."""
+        unreached = self.routes.send(self._clock.uptime_s(), site_ids, encode(message))
+        self._flush()
+        return unreached
+
+    def signal(self, signals: list[tuple[list[str], Signal]]) -> list[tuple[list[str], Signal]]:
+        """As `send`, for all the signals of one decision. Every other farm is told that there is none."""
+        now_s = self._clock.uptime_s()
+        unreached = [(self.routes.signal(now_s, site_ids, signal), signal) for site_ids, signal in signals]
+        self.routes.end_signals(now_s)
+        self._flush()
+        return unreached
+
+    def _sites_by_name(self, register: Register) -> dict[bytes, str]:
+        sites = {}
+        for site_id in register.sites:
+            if (key := register.of(site_id).key) != b"" and not is_shut_out(register, site_id):
+                name = farm_name(self._own.cluster_key, site_id, key or b"")
+                sites[name if key else with_any_key(name)] = site_id
+        return sites
+
+    def _flush(self) -> None:
+        for relay, replies in self.routes.outbox():
+            if link := self._relays.get(relay):
+                link.send(replies, len(replies.payload) + _REQUEST_BYTES * len(replies.requests))

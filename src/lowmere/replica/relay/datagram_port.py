@@ -1,0 +1,115 @@
+"""A relay's datagrams: a `ReplyBook`, joined to its UDP port and to the links to feeders' owners."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import NoReturn
+
+from lowmere.core.protocol.datagrams.messages import Arrival, Arrivals, FarmNames, Replies, Sealed
+from lowmere.core.protocol.datagrams.relay import ReplyBook
+from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, NONCE_BYTES, farm_key, farm_name, key_as_text
+from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.link.batches import Link
+from lowmere.replica.link.gateway import PeerSocket, frame
+from lowmere.runtime import udp
+from lowmere.runtime.pki.authority import load_key
+
+log = logging.getLogger(__name__)
+
+BIND_AGAIN_S = 10.0
+SWEEP_S = 60.0  # in which each feeder's idle farms are looked for
+ARRIVAL_BYTES = 120  # on a link, roughly
+
+
+class DatagramPort:
+    """Passes farms' datagrams to their owners, and the replies back. Keep `run` going."""
+
+    def __init__(self, config: ReplicaConfig, index: int, uptime_s: Callable[[], float]) -> None:
+        self._address, self._uptime_s = (config.member.listen_host, config.farm_port + index), uptime_s
+        self._cluster_key = bytes.fromhex(config.cluster_key)
+        # The replica list names this key, so what is derived from it ends with the replica's listing.
+        self._secret = load_key(Path(config.farm_tls.key)).private_numbers().private_value.to_bytes(32)
+        self._book = ReplyBook[udp.Source | PeerSocket](self._secret, secrets.token_bytes(NONCE_BYTES))
+        self._claims: dict[Link, dict[str, FarmNames]] = {}  # by worker and feeder
+        self._owners: dict[str, tuple[Link, int]] = {}  # by feeder: the highest claim, with its fence
+        self._waiting: dict[str, list[Arrival]] = {}  # by feeder, until this turn of the event loop ends
+
+    async def run(self) -> NoReturn:
+        """Serve until cancelled. While the port can't be had, farms' datagrams come over TLS."""
+        is_logged = False
+        while True:
+            try:
+                with udp.listen(*self._address, self.take):
+                    await self._keep_sweeping()
+            except OSError as error:
+                if not is_logged:
+                    log.error("can't listen on UDP port %d, so farms use TLS: %s", self._address[1], error)
+                is_logged = True
+                await asyncio.sleep(BIND_AGAIN_S)
+
+    def key_header(self, site_id: str, fingerprint: bytes) -> dict[str, str]:
+        """The HTTP header that gives a farm its keys. They open nothing until a register names its own."""
+        name = farm_name(self._cluster_key, site_id, fingerprint)
+        return {KEY_HEADER: key_as_text(farm_key(self._secret, name))}
+
+    def take(self, data: bytes, sender: udp.Source | PeerSocket) -> None:
+        """Take a datagram, from either transport."""
+        taken = self._book.take(self._uptime_s(), data, sender, not isinstance(sender, udp.Source))
+        if taken and taken[0] in self._owners:
+            if not self._waiting:
+                asyncio.get_running_loop().call_soon(self.flush)
+            self._waiting.setdefault(taken[0], []).append(taken[1])
+
+    def flush(self) -> None:
+        """Send the owners all that they have yet to hear."""
+        waiting, self._waiting = self._waiting, {}
+        for feeder_id, arrivals in waiting.items():
+            self._pass_on(feeder_id, arrivals)
+
+    def from_worker(self, link: Link, message: FarmNames | Replies) -> None:
+        """Take an owner's message. Only the replies of a feeder's highest claim are sent."""
+        if isinstance(message, FarmNames):
+            self._claims.setdefault(link, {})[message.feeder_id] = message
+            self._route(message.feeder_id)
+        elif self._owners.get(message.feeder_id) == (link, message.fence):
+            for sender, data in self._book.seal(message):
+                if isinstance(sender, udp.Source):
+                    sender.send(data)
+                else:
+                    sender.write(frame(Sealed(data)))
+
+    def keep_only(self, link: Link, fences: Mapping[str, int]) -> None:
+        """Forget a worker's claims, but for these. Their feeders' names and reports stay."""
+        claims = self._claims.pop(link, {})
+        if kept := {each: names for each, names in claims.items() if fences.get(each) == names.fence}:
+            self._claims[link] = kept
+        for feeder_id in sorted(claims.keys() - kept.keys()):
+            self._route(feeder_id)
+
+    def _route(self, feeder_id: str) -> None:
+        claims = [
+            (link, claimed[feeder_id]) for link, claimed in self._claims.items() if feeder_id in claimed
+        ]
+        was = self._owners.pop(feeder_id, None)
+        if not claims:
+            return
+        link, names = max(claims, key=lambda claim: claim[1].fence)
+        self._owners[feeder_id] = link, names.fence
+        self._book.register(feeder_id, names.names)
+        if was != (link, names.fence):
+            self._waiting.pop(feeder_id, None)
+            self._pass_on(feeder_id, self._book.replay(self._uptime_s(), feeder_id))
+
+    def _pass_on(self, feeder_id: str, arrivals: list[Arrival]) -> None:
+        if arrivals and feeder_id in self._owners:
+            link, fence = self._owners[feeder_id]
+            link.send(Arrivals(feeder_id, fence, arrivals), ARRIVAL_BYTES * len(arrivals))
+
+    async def _keep_sweeping(self) -> NoReturn:
+        while True:
+            feeder_ids = self._book.feeder_ids()
+            for feeder_id in feeder_ids or [""]:
+                await asyncio.sleep(SWEEP_S / max(len(feeder_ids), 1))
+                self._book.forget_idle(self._uptime_s(), feeder_id)
