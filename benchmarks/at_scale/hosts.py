@@ -21,7 +21,7 @@ from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.logs import log_to_stderr
-from tests.scale_check.plan import QUIET_S, Run, number_in
+from tests.scale_check.plan import Run, number_in
 from tests.scale_check.records import Records
 
 WHOLE_COST = 10  # a whole controller's work, in light farms
@@ -77,7 +77,9 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     if kind is LightFarm:  # A real farm waits for its own disk, and not for those of thousands in turn.
         os.fsync = os.fdatasync = lambda descriptor: None
     gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.
-    records, lines = Records(), Lines(run.plan.uplink_mbit_s)
+    part, index = map(int, name.split("-"))
+    own_host = f"127.1.{part}.{index + 1}" if run.plan.servers[0].host.startswith("127.") else ""
+    records, lines = Records(), Lines(run.plan.uplink_mbit_s, own_host)
     SumRecorder(records).attach()
     farms = [kind(run, each, data, records) for each in traces]
     gc.freeze()
@@ -85,7 +87,7 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     async def run_all() -> None:
         clock = WallClock()
         await clock.sleep_until(run.connect_s)
-        watching = _record_stalls(records), _record_traffic(run, lines, len(farms), records)
+        watching = _record_stalls(records), _record_traffic(run, lines, records)
         tasks = list(
             map(asyncio.create_task, [*watching, *(work for farm in farms for work in farm.start())])
         )
@@ -113,7 +115,7 @@ async def _record_stalls(records: Records) -> None:
         gc.freeze()
 
 
-async def _record_traffic(run: Run, lines: Lines, farms: int, records: Records) -> None:
-    for at_s in run.start_s - QUIET_S - 1, run.start_s - 1, run.end_s - 1:
+async def _record_traffic(run: Run, lines: Lines, records: Records) -> None:
+    for at_s in run.samples_s:
         await WallClock().sleep_until(at_s)
-        records.add("traffic", at_s, farms, lines.total_bytes())
+        records.add("traffic", at_s, lines.total_bytes())

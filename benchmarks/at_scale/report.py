@@ -51,9 +51,9 @@ def _print_round(figures: Figures, round: int) -> None:
 
 
 def _print_costs(figures: Figures, from_s: float, until_s: float) -> None:
-    """Before the first round there are only ticks. What a round costs beyond that rate is its own."""
-    run, farms = figures.run, figures.run.plan.farms
-    cores = {name: s / QUIET_S for name, s in figures.cpu_s(run.start_s - QUIET_S, run.start_s).items()}
+    """What a round costs beyond the rate of the quiet time is its own."""
+    farms = figures.run.plan.farms
+    cores = {name: s / QUIET_S for name, s in figures.cpu_s(*figures.quiet_s()).items()}
     spent_s = figures.cpu_s(from_s, until_s)
     round_s = {name: s - cores.get(name, 0.0) * (until_s - from_s) for name, s in spent_s.items()}
     for label, parts_s in ("a round", round_s), ("a tick", {name: TICK_S * n for name, n in cores.items()}):

@@ -148,21 +148,40 @@ class Figures:
             totals[at] += sum(memory.values())
         return max(totals.values())
 
-    def _tick_costs(self) -> dict[str, float]:
-        """Costs before the first round. They are for each signal that came, so skipped ticks save nothing."""
-        run, signals, traffic = self.run, self.tables["signals"], self.tables["traffic"]
-        came = ((signals["at_s"] > run.start_s - QUIET_S) & (signals["at_s"] <= run.start_s)).sum()
-        ticks = max(min(came / self.has_battery.mean(), run.plan.farms * QUIET_S / TICK_S), 1)
-        cpu_s = self.cpu_s(run.start_s - QUIET_S, run.start_s)
-        before, quiet, last = (
-            traffic["bytes"][traffic["at_s"] == at_s].sum() for at_s in np.unique(traffic["at_s"])
+    def quiet_s(self) -> tuple[float, float]:
+        """The span in which ticks cost least, from just before the first round until its first deadline.
+
+        Connecting, dealing and uploading take place then too, and are no part of a tick.
+        """
+        run = self.run
+        ends_s = np.arange(run.start_s, run.start_s + run.settings.timings.upload_window_s + 1, SAMPLE_S)
+        return min(
+            ((end_s - QUIET_S, end_s) for end_s in ends_s), key=lambda span_s: self._tick_cpu_us(*span_s)
         )
-        tick_bytes = (quiet - before) / ticks
+
+    def _ticks(self, from_s: float, until_s: float) -> float:
+        """All farms' ticks. Only those that brought a signal count, so skipping some saves nothing."""
+        at_s = self.tables["signals"]["at_s"]
+        came = ((at_s > from_s) & (at_s <= until_s)).sum() / self.has_battery.mean()
+        return max(min(came, self.run.plan.farms * (until_s - from_s) / TICK_S), 1)
+
+    def _tick_cpu_us(self, from_s: float, until_s: float) -> float:
+        cpu_s = self.cpu_s(from_s, until_s)
+        return 1e6 * sum(cpu_s[name] for name in TICK_PROCESSES) / self._ticks(from_s, until_s)
+
+    def _tick_costs(self) -> dict[str, float]:
+        run, traffic, span_s = self.run, self.tables["traffic"], self.quiet_s()
+        before, after, last = (
+            traffic["bytes"][traffic["at_s"] == at_s].sum() for at_s in (*span_s, run.samples_s[-1])
+        )
+        tick_bytes = (after - before) / self._ticks(*span_s)
         # Connecting and a deal are taken to come once an hour, as a round does.
-        other_bytes = max(last / run.plan.farms - tick_bytes * (run.end_s - run.connect_s) / TICK_S, 0)
+        other_bytes = (
+            max(last - tick_bytes * self._ticks(run.connect_s, run.samples_s[-1]), 0) / run.plan.farms
+        )
         return {
-            "tick_cpu_us": 1e6 * sum(cpu_s[name] for name in TICK_PROCESSES) / ticks,
-            "all_tick_cpu_us": 1e6 * cpu_s.total() / ticks,
+            "tick_cpu_us": self._tick_cpu_us(*span_s),
+            "all_tick_cpu_us": 1e6 * self.cpu_s(*span_s).total() / self._ticks(*span_s),
             "tick_bytes": tick_bytes,
             "month_mb": MONTH_S * (tick_bytes / TICK_S + other_bytes / run.plan.rounds / 3600) / 1e6,
         }

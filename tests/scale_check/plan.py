@@ -1,6 +1,7 @@
 """What every machine of a run must agree on. Each makes the same fleet from it."""
 
 import dataclasses
+import math
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,7 @@ from lowmere.store.credentials import Operator, new_operator
 
 CONGESTED_HOUR = 21  # Cheap power begins, so every battery wants to charge.
 SAMPLE_S = 10  # of the replicas' costs
-QUIET_S = 3 * SAMPLE_S  # before the first round, in which the cost of ticks is measured
+QUIET_S = 3 * SAMPLE_S  # over which the cost of ticks is measured
 EMERGENCY_PART, EMERGENCY_S = 0.8, 22.0  # of the usual cap; and how long before the run's end it is ordered
 
 
@@ -56,9 +57,15 @@ class Run:
         self.faults = Faults(plan.seed, plan.chances, meter=MeterErrors(deaf=0.0))
         self.rounds = range(1, plan.rounds + 1)
         self.connect_s, self.start_s = start_s - plan.warm_s, start_s
-        # The last round is followed only until its latest feeder's check must have ended.
-        last_s = timings.upload_window_s + timings.check_window_s
+        # The last round is followed only until its latest feeder's check must have ended. Deadlines are
+        # spread over half an upload window.
+        last_s = 1.5 * timings.upload_window_s + timings.check_window_s
         self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
+
+    @property
+    def samples_s(self) -> range:
+        """When costs are sampled."""
+        return range(math.ceil(self.connect_s / SAMPLE_S) * SAMPLE_S, math.ceil(self.end_s), SAMPLE_S)
 
     @property
     def emergency_s(self) -> float:

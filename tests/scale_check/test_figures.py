@@ -10,7 +10,7 @@ from tests.scale_check.records import Records, read_records, where
 
 FARMS, START_S = 20, 1000.0  # on two feeders of ten
 DUE_S = START_S + 60
-TICKS_S = np.arange(START_S - 50, START_S + 180, 10.0)
+TICKS_S = np.arange(START_S - 50, START_S + 210, 10.0)
 
 
 @pytest.fixture
@@ -36,14 +36,13 @@ def tables(tmp_path):
         records.add("counted", 100 + farm)
         for at_s in TICKS_S:
             records.add("signals", farm, at_s, at_s + 25)
-    for number in range(3):
-        records.add("traffic", number, FARMS, 1000 * number)
     records.write(tmp_path, "all")
     return read_records(tmp_path)
 
 
 def summary(run, tables):
-    costs = [{"replica": 0, "at_s": START_S, "cpu_s": {"lowmere-relay": 0.006}, "memory": {"etcd": 2e6}}]
+    sample = {"replica": 0, "cpu_s": {"lowmere-relay": 0.002}, "memory": {"etcd": 2e6}}
+    costs = [sample | {"at_s": at_s} for at_s in TICKS_S]
     return Figures(run, tables, costs).summary()
 
 
