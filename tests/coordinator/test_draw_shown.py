@@ -207,3 +207,13 @@ def test_status_says_why_charging_waits_after_an_outage():
         for each in shown, for_viewers(shown):
             said = " ".join(_draw_lines(each.live, False))
             assert ("charging waits: 420 s of this quarter-hour were not measured" in said) == is_waiting
+
+
+@pytest.mark.parametrize(("covered_s", "is_breach"), [(900, True), (600, True), (300, False)])
+def test_export_with_no_cap_of_its_own_is_a_breach_by_the_same_rule_as_import(covered_s, is_breach):
+    for kw in 1754.0, -1754.0:
+        means = {NOW - 1: MeasuredInterval(covered_s, kw, CAP_KW, kw, kw, -2 * CAP_KW, 2 * CAP_KW)}
+        state = LoopState({IMPORT: ConstraintState(ConstraintLog(IntervalMeans(means)))})
+        record = DrawRecord(1, 25, 0.0, now_s := 900 * NOW + 60, Handover(STATUS, state), ())
+        live = live_draw(record, 1, 0.0, now_s, CAP_KW)
+        assert (len(live.breaches), len(live.export_breaches)) == (is_breach * (kw > 0), is_breach * (kw < 0))

@@ -105,9 +105,15 @@ class MeasuredInterval(NamedTuple):
 
     @property
     def is_breach(self) -> bool:
-        """Whether its mean was over the cap: surely, or as measured for most of it. A doubt is no breach."""
+        """The one rule for every cap: it is `over`, or may be and was measured so for half of the time."""
         is_known = self.covered_s >= INTERVAL_S / 2 or self.bounds.least > self.cap_kw
-        return self.sure_kw + self.untold_kw > self.cap_kw and is_known
+        is_measured_over = is_known and self.sure_kw + self.untold_kw > self.cap_kw
+        return self.verdict == "over" or (self.verdict == "may_be_over" and is_measured_over)
+
+    def as_export(self, cap_kw: float) -> "MeasuredInterval":
+        """This import, counted as an export under that cap."""
+        bounds_kw = -self.most_kw, -self.least_kw, -self.highest_kw, -self.lowest_kw
+        return MeasuredInterval(self.covered_s, -self.mean_kw, cap_kw, *bounds_kw)
 
     def displaced_by(self, more: "MeasuredInterval") -> "MeasuredInterval":
         """This full interval, if more readings of it may be the true ones, and as many of its own misdated.

@@ -10,7 +10,7 @@ from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.constraint_log import LONG_OVER_S, breach_alarms, overload_alarm
-from lowmere.core.live.means import last_hour
+from lowmere.core.live.means import MeasuredInterval, last_hour
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus
 from lowmere.core.secagg.live.values import TICK_S
@@ -45,12 +45,18 @@ def live_draw(
         overload=overloads[0] if overloads else None,
         overloads=overloads,
         cap_breaches=_cap_breaches(record, now),
-        export_breaches=tuple(
-            replace(each, cap_kw=nominal_cap_kw)
-            for each in hour
-            if -each.mean_kw > nominal_cap_kw and each.start_s // INTERVAL_S not in intervals.get(EXPORT, ())
-        ),
+        export_breaches=_export_beyond_the_rating(record, now, nominal_cap_kw),
         last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
+    )
+
+
+def _export_beyond_the_rating(record: DrawRecord, now: int, cap_kw: float) -> tuple[MeasuredMean, ...]:
+    """With no export cap, the feeder's own cap holds in both directions."""
+    intervals = record.loop.state.intervals
+    return tuple(
+        replace(_shown(interval, each), cap_kw=cap_kw, is_breach=True, verdict=exported.verdict)
+        for interval, each in last_hour(intervals.get(IMPORT, {}), now).items()
+        if interval not in intervals.get(EXPORT, ()) and (exported := each.as_export(cap_kw)).is_breach
     )
 
 
@@ -68,17 +74,15 @@ def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[Mea
     """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
     now = int(now_s // INTERVAL_S)
     return [
-        MeasuredMean(
-            interval * INTERVAL_S,
-            each.mean_kw,
-            each.cap_kw,
-            each.mean_kw - each.bounds.least,
-            each.is_breach,
-            each.verdict,
-        )
+        _shown(interval, each)
         for interval, each in sorted(record.loop.state.intervals.get(IMPORT, {}).items())
         if (interval < now and (each.is_covered or each.is_breach)) or (interval == now and not ended)
     ]
+
+
+def _shown(interval: int, measured: MeasuredInterval) -> MeasuredMean:
+    figures_kw = measured.mean_kw, measured.cap_kw, measured.mean_kw - measured.bounds.least
+    return MeasuredMean(interval * INTERVAL_S, *figures_kw, measured.is_breach, measured.verdict)
 
 
 def means_only(live: LiveDraw) -> LiveDraw:
