@@ -16,7 +16,7 @@ from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.live.interface import RoundChecked
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.secagg.live.values import PlainSum
+from lowmere.core.secagg.live.values import TICK_S, PlainSum
 from lowmere.replica.api.rounds import _round
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.replica.owner.status_records.live_draw import DrawRecorder
@@ -141,7 +141,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
         return (await station.live()).now
 
     assert await now_after(0)
-    assert not await now_after(6)
+    assert not await now_after(TICK_S + 6)
     assert not await now_after(70) and await station.problems("has stored nothing")
 
 

@@ -22,6 +22,7 @@ from tests.schedules.etcd import Etcd
 class Member(Etcd):
     def __init__(self, etcd):
         self.apply, self.read_s = etcd.apply, 0.0
+        self.watch_events = etcd.watch_events
 
     async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
         if (read_s := self.read_s) and all(isinstance(each, Get) for each in then):

@@ -8,7 +8,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import read_farm_config
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.ownership.placement import WorkerId, deadline_delay_s, handover, place, standbys
+from lowmere.replica.ownership.placement import WorkerId, deadline_delays_s, handover, place, standbys
 
 WORKER_IDS = [
     WorkerId(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)
@@ -72,5 +72,5 @@ def test_farms_first_connections_are_spread_over_every_worker(tmp_path: Path) ->
 
 def test_feeders_deadlines_follow_each_other_by_size_within_half_an_upload_window():
     sizes = {"a": 300_000, "b": 100_000, "c": 200_000}
-    assert [round(deadline_delay_s(sizes, feeder_id, 60)) for feeder_id in sizes] == [0, 15, 20]
-    assert deadline_delay_s({"a": 900, "b": 900}, "b", 60) < 0.3
+    assert list(map(round, deadline_delays_s(sizes, 60).values())) == [0, 15, 20]
+    assert deadline_delays_s({"a": 900, "b": 900}, 60)["b"] < 0.3

@@ -97,7 +97,7 @@ async def test_farms_keep_their_connections_while_no_replica_has_a_quorum(scene,
     for worker in scene.workers.values():
         worker._view = None
         for owner in worker.owners():
-            worker._leave(owner.feeder_id)
+            worker._leave([owner.feeder_id])
         worker._claim()
     await settle()
     for relay in scene.network.relays.values():
@@ -157,7 +157,7 @@ async def test_only_a_farm_that_greets_as_the_last_release_does_is_sent_to_its_s
 async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
     farm = scene.farms[0]
     farm._hello = Hello(workload.card(FARMS[1]), False)
-    scene.workers[scene.owner().replica]._leave(workload.FEEDER_ID)
+    scene.workers[scene.owner().replica]._leave([workload.FEEDER_ID])
     await scene.beats(2)
     assert not farm.is_open and all(other.is_in for other in scene.farms[1:])
 

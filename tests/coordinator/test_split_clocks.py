@@ -108,7 +108,7 @@ async def test_it_gives_way_to_farms_that_are_minutes_ahead(monkeypatch, tmp_pat
         for site_id in FARMS:
             scene.connect(name, timed_farm(site_id, farms_error_s))
         assert await says() == gives_way
-        scene.workers[name]._leave(workload.FEEDER_ID)
+        scene.workers[name]._leave([workload.FEEDER_ID])
         assert await says() == gives_way
         monkeypatch.setattr(FailureDetector, "clocks_are_split", False)
         assert not await says()
@@ -124,7 +124,7 @@ async def test_it_is_judged_afresh_once_its_clock_is_set(monkeypatch, tmp_path):
         for site_id in FARMS:
             scene.connect(worker._id.replica, timed_farm(site_id, 600))
         await scene.beats(3)
-        worker._leave(workload.FEEDER_ID)
+        worker._leave([workload.FEEDER_ID])
         monkeypatch.setattr(worker, "_take_and_leave", AsyncMock())  # The other has the feeder.
         await scene.beats(1)
         assert worker._clock_judge.gives_way
@@ -159,7 +159,7 @@ async def test_it_gives_the_feeder_back_however_far_ahead_it_is(monkeypatch, tmp
         for site_id in FARMS:
             scene.connect(worker._id.replica, timed_farm(site_id, -30 * 86400))
         await scene.beats(3)
-        worker._leave(workload.FEEDER_ID)
+        worker._leave([workload.FEEDER_ID])
         monkeypatch.setattr(worker, "_take_and_leave", AsyncMock())  # The other has the feeder.
         await scene.beats(1)
         assert worker._clock_judge.gives_way

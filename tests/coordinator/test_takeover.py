@@ -19,8 +19,10 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.replica.config import read_replica_config
 from lowmere.replica.link.messages import Lost
 from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.ownership.assignment import assign
 from lowmere.replica.ownership.heartbeat import DEAD_AFTER_BEATS, Heartbeat
 from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.ownership.plan import Assign
 from lowmere.replica.worker.process import Worker
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
@@ -117,7 +119,7 @@ async def test_a_rebooted_farm_is_welcomed_only_once_the_owner_has_seen_that_it_
     await scene.worker.owners()[0].loaded.wait()
     await scene.beats(2, OWNER, THIRD)
     if is_replaced:
-        scene.put(OWNER_KEY, encode(THIRD))
+        await assign(scene, [Assign(ROSTER.feeder_id, scene.revision_of(OWNER_KEY), THIRD)], 1.0)
     farm = await scene.arrive(rebooted=True)
     assert not farm.heard
     await scene.beats(1, OWNER, THIRD)
@@ -136,7 +138,7 @@ async def test_a_rebooted_farm_that_a_check_awaits_needs_a_read_of_the_fence_and
     monkeypatch.setattr("lowmere.replica.owner.fence_reader.GATHER_S", 0)
     scene.worker._fences = FenceReader(scene)  # with no read under way
     if is_replaced:
-        scene.put(OWNER_KEY, encode(THIRD))
+        await assign(scene, [Assign(ROSTER.feeder_id, scene.revision_of(OWNER_KEY), THIRD)], 1.0)
     farm = await scene.arrive(rebooted=True)
     await settle()
     assert any(isinstance(each, Welcome) for each in farm.heard) != is_replaced

@@ -58,17 +58,23 @@ async def health_after(scene, monkeypatch, age_s: float):
     return await scene.monitor.health()
 
 
-@pytest.mark.parametrize(("feeders", "least", "most"), [(1, 90, 150), (110, 500, 1100)])
+@pytest.mark.parametrize("feeders", [1, 110])
 @in_virtual_time
-async def test_owners_that_wait_for_votes_share_one_rate_of_reads(feeders, least, most):
+async def test_an_owner_that_waits_for_votes_reads_once_a_second_and_at_once_for_a_new_vote(feeders):
     store = with_digests(FEEDER_IDS)
-    counts = (
-        count_votes(FeederLog(store, each, 0), layout.FeederKeys(each), None, ALONE, None)
-        for each in FEEDER_IDS[:feeders]
-    )
+    logs = {each: FeederLog(store, each, 0) for each in FEEDER_IDS[:feeders]}
+    counts = (count_votes(log, layout.FeederKeys(each), None, ALONE, None) for each, log in logs.items())
+
+    async def reads_in(seconds):
+        store.operations.clear()
+        await asyncio.sleep(seconds)
+        return sum(each.key.startswith(layout.DIGESTS) for each in store.operations)
+
     async with in_background(*counts):
-        await asyncio.sleep(10)
-    assert least < sum(each.key.startswith(layout.DIGESTS) for each in store.operations) < most
+        assert await reads_in(3) < 10 * feeders
+        assert await reads_in(10) == 10 * feeders
+        logs[FEEDER_IDS[0]].has_new_votes.set()
+        assert await reads_in(0.001) == 1
 
 
 @pytest.mark.parametrize(("votes_a_look", "is_signing"), [(0, False), (1, None), (110, True)])
@@ -76,13 +82,13 @@ async def test_a_signer_that_is_working_through_many_feeders_is_not_called_stopp
     store = with_digests(FEEDER_IDS)
     signer, due = new_signer(store, ALONE), iter(FEEDER_IDS)
 
-    async def read_and_vote(*gets):
-        found = await store.read(*gets)
+    async def read_and_vote(*request):
+        found = await store.txn(*request)
         for each in itertools.islice(due, votes_a_look):
             await signer._try_to_vote(each)
         return found
 
-    votes = await VoteWatch().read(SimpleNamespace(read=read_and_vote), ALONE.replicas, "a", FEEDER_IDS)
+    votes = await VoteWatch().read(SimpleNamespace(txn=read_and_vote), ALONE.replicas, "a", FEEDER_IDS)
     assert votes.is_signing("a") is is_signing
 
 
@@ -91,12 +97,12 @@ async def test_a_feeder_that_a_busy_signer_never_gets_to_stays_missing():
     assert (await watch.read(store, ALONE.replicas, "a", FEEDER_IDS)).is_signing("a") is False
     store.put(layout.FeederKeys(FEEDER_IDS[1]).digest, encode(Digest()))
 
-    async def read_and_vote(*gets):
-        found = await store.read(*gets)
+    async def read_and_vote(*request):
+        found = await store.txn(*request)
         await new_signer(store, ALONE)._try_to_vote(FEEDER_IDS[1])
         return found
 
-    votes = await watch.read(SimpleNamespace(read=read_and_vote), ALONE.replicas, "a", FEEDER_IDS)
+    votes = await watch.read(SimpleNamespace(txn=read_and_vote), ALONE.replicas, "a", FEEDER_IDS)
     assert votes.missing == {(FEEDER_IDS[0], "a")}
 
 

@@ -145,8 +145,8 @@ class Member:
     async def revisions(self, spans, deadline_s):
         return {item.key: item.revision for items in await self.read(*spans) for item in items}
 
-    async def watch(self, span, on_change):
-        await self._etcd.watch(span, on_change)
+    async def watch_events(self, *request):
+        await self._etcd.watch_events(*request)
 
     async def close(self):
         pass

@@ -13,10 +13,13 @@ from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
 from lowmere.replica.api import turns
+from lowmere.replica.ownership.heartbeat import Heartbeat, check_clock
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change, read_changes
 from lowmere.store.backup import read_store
 from lowmere.store.client import Get, Put, StoreUnavailable
+from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
 from tests.hostile.api import Member, serving
 from tests.schedules.etcd import Etcd
@@ -120,7 +123,7 @@ def keep_rewriting(scene, key: str) -> None:
     """As by programs that never rest: the key is written again whenever an order begins."""
 
     async def rewrite(operations):
-        if operations and operations[0].key == layout.FEEDERS:
+        if Get(layout.FEEDERS) in operations:
             scene.store.put(key, scene.store.items[key].value)
 
     scene.own.before = rewrite
@@ -325,3 +328,24 @@ async def test_a_revision_from_before_a_loss_undoes_no_later_change(tmp_path, mo
         assert (await scene.ask("POST resume", headers="Lowmere-Since: 47100\r\n"))[0] == 412
         _, revision = await scene.ask("GET revision")
         assert (await scene.ask("POST resume", headers=f"Lowmere-Since: {int(revision)}\r\n"))[0] == 200
+
+
+async def test_an_emergency_cap_takes_one_read_and_one_write_after_its_revision(scene, monkeypatch):
+    monkeypatch.setattr("lowmere.replica.api.server.check_clock", check_clock)
+    for name in "abc":
+        beat = Heartbeat(WorkerId(name, 0, "", ""), time.time())
+        scene.store.put(f"{layout.WORKERS}{name}/0", encode(beat))
+    for keys in (layout.FeederKeys(f"other-{number}") for number in range(500)):
+        scene.store.put(keys.tip, encode(Tip(round=1)))
+    await scene.must("GET revision")
+    made, txn = [], scene.own.txn
+
+    async def note(conditions, then, *rest, **options):
+        result = await txn(conditions, then, *rest, **options)
+        if Get(layout.FEEDERS) in then or conditions or made:
+            made.append(sum(map(len, result.items)))
+        return result
+
+    monkeypatch.setattr(scene.own, "txn", note)
+    await scene.must("POST feeders/feeder/caps?insist=true", {"cap_kw": 1})
+    assert len(made) == 2 and sum(made) < 20  # keys

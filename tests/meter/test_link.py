@@ -64,6 +64,7 @@ class Rig:
 
     def notice(self, number):
         self.server.follow(SimpleNamespace(notice=number, owners={}, live=frozenset()))
+        self.server.notice(None)
 
     def advance(self, seconds):
         self.worker_clock.advance(seconds)

@@ -51,7 +51,12 @@ class Etcd:
         operations = then if succeeded else otherwise
         self._revision += (writes := any(not isinstance(each, Get) for each in operations))
         events = self._events = []
-        result = TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
+        found = [self._do(each) for each in operations]
+        newer = [
+            [item for item in items if item.revision > each.after_revision]
+            for each, items in zip(operations, found, strict=True)
+        ]
+        result = TxnResult(succeeded, newer, self._revision, list(map(len, found)))
         for span, on_events, ended in list(self._followers) if writes else ():
             seen = [each for each in events if span.key <= each.key < (span.end or span.key + "\0")]
             # Unlike etcd, the model gives a revision to a deletion of nothing.
@@ -140,7 +145,16 @@ class Client:
         await self._etcd.watch(span, on_change)
 
     async def watch_events(self, span: Get, after_revision: int, on_events) -> None:
-        await self._etcd.watch_events(span, after_revision, on_events)
+        """The watcher hears in its own process, and not in the writer's."""
+        news = asyncio.Queue()
+        watch = asyncio.create_task(self._etcd.watch_events(span, after_revision, lambda *each: news.put_nowait(each)))
+        watch.add_done_callback(lambda _: news.put_nowait(None))
+        try:
+            while each := await news.get():
+                on_events(*each)
+            await watch
+        finally:
+            watch.cancel()
 
     async def txn(
         self,

@@ -25,7 +25,6 @@ from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import (
-    MAX_OPERATIONS,
     MAX_REQUEST_BYTES,
     Client,
     Delete,
@@ -183,7 +182,7 @@ async def test_110_feeders_that_fit_in_no_one_transaction(client, heads):
     values = {layout.SETTINGS: encode(SETTINGS), layout.FEEDERS: encode(sizes)}
     for keys in map(layout.FeederKeys, sizes):
         values |= {keys.head: heads[2], keys.roster: os.urandom(MAX_REQUEST_BYTES // 100)}
-        values |= {keys.version(number): os.urandom(32) for number in range(MAX_OPERATIONS // 50)}
+        values |= {keys.version(number): os.urandom(32) for number in range(81)}
     await restore(client, Backup("test", NOW_S, values), "someone", NOW_S, force=False)
     assert values.items() <= (await read_store(client)).items()
 

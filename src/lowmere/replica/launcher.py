@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 
 RESTART_S = 0.5
 OUTDATED_S = 10.0  # before a process that is too old for the store tries again
+HAND_OVER_S = 8.0  # at most, in a planned stop, for the other replicas to take this one's feeders
 HEARTBEAT_S = 1.0  # of the signer or a relay, to the replica's main process
 HUNG_AFTER_HEARTBEATS = 10
 STARTED_WITHIN_HEARTBEATS = 120
@@ -54,9 +55,22 @@ Serve = Callable[[ReplicaConfig], Coroutine[None, None, None]]
 Body = Callable[[], Coroutine[None, None, None]]
 
 
-async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
-    """The body of a worker's or a relay's process. A simulation gives its own, with another clock."""
-    await Worker(config, index, WallClock()).run()
+async def work_until_sigterm(config: ReplicaConfig, index: int) -> None:
+    """The body of a worker's process. A simulation gives its own, with another clock."""
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, (is_stopped := asyncio.Event()).set)
+    await work_on_wall_clock(config, index, is_stopped)
+
+
+async def work_on_wall_clock(
+    config: ReplicaConfig, index: int, is_stopped: asyncio.Event | None = None
+) -> None:
+    """Runs a worker until it `is_stopped`, and has handed its feeders over."""
+    worker = Worker(config, index, WallClock())
+    async with asyncio.TaskGroup() as tasks:
+        running = tasks.create_task(worker.run())
+        await (is_stopped or asyncio.Event()).wait()
+        await worker.hand_over_all()
+        running.cancel()
 
 
 async def relay_on_wall_clock(config: ReplicaConfig, index: int) -> None:
@@ -79,7 +93,7 @@ async def sign_on_wall_clock(config: ReplicaConfig) -> None:
 
 def run_replica(
     config: ReplicaConfig,
-    work: Work = work_on_wall_clock,
+    work: Work = work_until_sigterm,
     serve: Serve = serve_on_wall_clock,
     sign: Serve = sign_on_wall_clock,
     relay: Work = relay_on_wall_clock,
@@ -90,13 +104,33 @@ def run_replica(
         asyncio.run(_replica(config, work, serve, sign, relay))
 
 
+class _PlannedStop:
+    """On SIGTERM, lets the workers hand their feeders over, and then cancels the task that created it."""
+
+    def __init__(self) -> None:
+        self.is_due = asyncio.Event()
+        self.workers: set[BaseProcess] = set()  # that are running
+        self._main = asyncio.current_task()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.is_due.set)
+
+    async def run(self) -> None:
+        await self.is_due.wait()
+        for process in self.workers:
+            process.terminate()
+        until_s = time.monotonic() + HAND_OVER_S
+        while self.workers and time.monotonic() < until_s:
+            await asyncio.sleep(0.01)
+        assert self._main
+        self._main.cancel()
+
+
 async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work) -> None:
-    _cancel_on(signal.SIGTERM)
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task((stop := _PlannedStop()).run())
         supervisor = Supervisor(config.member, NO_QUORUM if config.outside_copy else "")
         tasks.create_task(supervisor.run())
         while True:  # After a recovery, everything passes the gate again.
-            serving = tasks.create_task(_serve(config, supervisor, work, serve, sign, relay))
+            serving = tasks.create_task(_serve(config, supervisor, stop, work, serve, sign, relay))
             await supervisor.recovery_began.wait()
             supervisor.recovery_began.clear()
             serving.cancel()
@@ -105,7 +139,13 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve,
 
 
 async def _serve(
-    config: ReplicaConfig, supervisor: Supervisor, work: Work, serve: Serve, sign: Serve, relay: Work
+    config: ReplicaConfig,
+    supervisor: Supervisor,
+    stop: _PlannedStop,
+    work: Work,
+    serve: Serve,
+    sign: Serve,
+    relay: Work,
 ) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
@@ -113,7 +153,7 @@ async def _serve(
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
         for index in range(config.workers):
             worker = partial(_named, "lowmere-worker", partial(_once_compiled, partial(work, config, index)))
-            tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker))
+            tasks.create_task(_keep_running(f"{config.member.name}/{index}", worker, stop=stop))
             relaying = partial(_named, "lowmere-relay", partial(relay, config, index))
             tasks.create_task(
                 _keep_responsive(f"{config.member.name}/relay-{index}", relaying, compiles=True)
@@ -181,10 +221,15 @@ async def _kill_if_silent(name: str, process: BaseProcess, heartbeats: socket.so
     process.kill()
 
 
-async def _keep_running(name: str, body: Body, heartbeats: socket.socket | None = None) -> None:
-    while True:
+async def _keep_running(
+    name: str, body: Body, heartbeats: socket.socket | None = None, stop: _PlannedStop | None = None
+) -> None:
+    """Starts the process again whenever it ends. A worker's is given the `stop` that it takes part in."""
+    running = stop.workers if stop else set()
+    while not (stop and stop.is_due.is_set()):
         process = multiprocessing.get_context("spawn").Process(target=_child, args=(name, body))
         process.start()
+        running.add(process)
         watchdog = heartbeats and asyncio.create_task(_kill_if_silent(name, process, heartbeats))
         try:
             await _end_of(process)
@@ -193,7 +238,9 @@ async def _keep_running(name: str, body: Body, heartbeats: socket.socket | None 
                 watchdog.cancel()
             process.kill()  # It holds nothing that needs saving.
             process.join()
-        log.error("%s ended with code %s; starting it again", name, process.exitcode)
+            running.discard(process)
+        if not (stop and stop.is_due.is_set()):
+            log.error("%s ended with code %s; starting it again", name, process.exitcode)
         process.close()
         await asyncio.sleep(RESTART_S)
 
@@ -222,9 +269,3 @@ async def _end_of(process: BaseProcess) -> None:
         await ended.wait()
     finally:
         loop.remove_reader(process.sentinel)
-
-
-def _cancel_on(number: int) -> None:
-    task = asyncio.current_task()
-    assert task
-    asyncio.get_running_loop().add_signal_handler(number, task.cancel)

@@ -25,6 +25,7 @@ from lowmere.store.client import (
     StoreUnavailable,
     under,
 )
+from lowmere.store.notices import notice_of
 
 TRIES = 4  # enough to outlast an election
 DEADLINE_S = 4.0
@@ -107,13 +108,13 @@ async def change(
 
     After StoreUnavailable it may or may not have been made.
     """
-    key, end, tries_left = "", under(layout.CHANGES).end, TRIES
+    key, end, tries_left, is_overtaken = "", under(layout.CHANGES).end, TRIES, False
     while True:
         try:
             if not key:
-                key, time_s = await _next_key_and_time(client)
+                key, time_s = await _next_key_and_time(client, is_overtaken)
             entry = CapsEntry(time_s, who, *what) if what.cap_ids else AuditEntry(time_s, who, *what[:-1])
-            recorded = Put(key, encode(entry), needs_witness=True), Put(layout.NOTICE, b"")
+            recorded = Put(key, encode(entry), needs_witness=True), notice_of(writes)
             result = await client.txn(
                 [NoneNewer(key, end, 0), *conditions], [*writes, *recorded], [Get(key, end, 1)], DEADLINE_S
             )
@@ -121,22 +122,19 @@ async def change(
                 return result.succeeded
             if result.items[0][0].key == key:  # A try that timed out has committed.
                 return True
-            key = ""  # Another entry sorts after this one, but was stored before it.
+            key, is_overtaken = "", True  # Another entry sorts after this one, but was stored before it.
         except StoreUnavailable:
             if not (tries_left := tries_left - 1):
                 raise
             await asyncio.sleep(0.5)
 
 
-async def _next_key_and_time(client: Client) -> tuple[str, float]:
-    """A key that sorts after every stored change, whatever the clocks say, and the time by most replicas."""
-
-    def last_since(time_s: float) -> Get:  # etcd reads a whole range to find its last key.
-        return Get(f"{layout.CHANGES}{int(time_s * 1e9):020}", under(layout.CHANGES).end, 1, descending=True)
-
-    beats, newest = await client.read(under(layout.WORKERS), last_since(own_s := time.time()))
-    if (time_s := await agreed_time_s(client, beats)) < own_s:
-        (newest,) = await client.read(last_since(time_s))
+async def _next_key_and_time(client: Client, is_overtaken: bool) -> tuple[str, float]:
+    """A key for the time by most replicas, and that time. Once overtaken, it sorts after every stored one."""
+    time_s = await agreed_time_s(client, *await client.read(under(layout.WORKERS)))
+    # etcd reads a whole range to find its last key.
+    later = Get(f"{layout.CHANGES}{int(time_s * 1e9):020}", under(layout.CHANGES).end, 1, descending=True)
+    newest = (await client.read(later))[0] if is_overtaken else []
     last_ns = int(newest[0].key.removeprefix(layout.CHANGES).partition("-")[0]) if newest else 0
     return f"{layout.CHANGES}{max(int(time_s * 1e9), last_ns + 1):020}-{secrets.token_hex(4)}", time_s
 

@@ -1,5 +1,6 @@
 """What the operator puts in the store: settings, rosters, tariffs, caps and the replica list."""
 
+import asyncio
 import contextlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -17,6 +18,7 @@ from lowmere.core.protocol.price_book import PriceBook, TariffTerms
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.core.protocol.settings import Prices, Settings
 from lowmere.store import layout
+from lowmere.store.batching import MOST_TOGETHER
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
@@ -60,14 +62,19 @@ async def found(client: Client, bootstrap: Bootstrap) -> None:
     They go in last, so any replica can finish the job.
     """
     unfounded = [RevisionIs(layout.SETTINGS, 0), RevisionIs(layout.GAP, 0)]  # and not being restored
-    for feeder in bootstrap.feeders:
+
+    async def add(feeder: Feeder) -> None:
         puts = [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))]
         if bootstrap.by_invitation:
             puts.append(put_enrolments(feeder.feeder_id, {site.site_id: NEW for site in feeder.sites}))
         if meter_ids := bootstrap.meters.get(feeder.feeder_id):
             puts.append(Meters(feeder.feeder_id, {}).put(dict.fromkeys(meter_ids, MeterEnrolment())))
-        if not (await client.txn(unfounded, puts, deadline_s=_WRITE_DEADLINE_S)).succeeded:
-            return
+        # One that another founder has written is left alone.
+        is_new = RevisionIs(puts[0].key, 0)
+        await client.txn([*unfounded, is_new], puts, deadline_s=_WRITE_DEADLINE_S)
+
+    for first in range(0, len(bootstrap.feeders), MOST_TOGETHER):
+        await asyncio.gather(*map(add, bootstrap.feeders[first : first + MOST_TOGETHER]))
     sizes = {feeder.feeder_id: len(feeder.sites) for feeder in bootstrap.feeders}
     last = {layout.FEEDERS: sizes, layout.OPERATORS: bootstrap.operators, layout.SETTINGS: bootstrap.settings}
     await client.txn(unfounded, [OPEN_GATE, *(Put(key, encode(value)) for key, value in last.items())])

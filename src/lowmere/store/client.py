@@ -17,13 +17,14 @@ from msgspec import Struct
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store.batching import Batcher
 from lowmere.store.connector import PatientConnector
 from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, watch_result
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
 from lowmere.store.witness import Request, Witnesses
 
-MAX_OPERATIONS = 4096  # in each branch of a transaction. An order to all feeders takes two for each.
 MAX_REQUEST_BYTES = 16 * 2**20
+MAX_OPERATIONS = MAX_REQUEST_BYTES  # in each branch of a transaction, so that only its bytes limit it
 CONNECTIONS_PER_MEMBER = 100
 DEADLINE_S = 1.0
 _CHECKSUM_BYTES = 4
@@ -85,6 +86,7 @@ class Get(Struct, frozen=True):
     limit: int = 0
     descending: bool = False
     keys_only: bool = False  # Each item's value is then empty.
+    after_revision: int = 0  # Keys that were last written by then are counted, but not returned.
 
 
 class Delete(Struct, frozen=True):
@@ -104,6 +106,7 @@ class TxnResult(Struct, frozen=True):
     succeeded: bool
     items: list[list[Item]]  # one list per operation of the branch taken; empty for a Put or a Delete
     revision: int
+    counts: list[int] = []  # of the keys in each of those reads' ranges
 
 
 def under(prefix: str, limit: int = 0, descending: bool = False) -> Get:
@@ -144,7 +147,7 @@ class Client:
     ) -> None:
         self._url, self._deadline_s = url, deadline_s or DEADLINE_S
         self._kept, self._reads_alone = kept, reads_alone
-        self._witnesses = Witnesses(self.call)
+        self._witnesses, self._batcher = Witnesses(self.call), Batcher(self._send)
         self._session = aiohttp.ClientSession(
             # New handshakes cost more than idle connections do, and etcd never closes one. A witness that
             # hangs must not take up all of them.
@@ -199,9 +202,10 @@ class Client:
             "success": [_request(operation) for operation in then],
             "failure": [_request(operation) for operation in otherwise or padding],
         }
-        reply = await self._send(request, deadline_s, is_witnessed)
+        reply = await self._batcher.send(request, deadline_s or self._deadline_s, is_witnessed)
         items = list(map(_items, then if reply.succeeded else otherwise, reply.responses))
-        return TxnResult(reply.succeeded, items, reply.header.revision)
+        counts = [each.response_range.count if each.response_range else 0 for each in reply.responses]
+        return TxnResult(reply.succeeded, items, reply.header.revision, counts)
 
     async def _send(self, request: Request, deadline_s: float | None, is_witnessed: bool) -> TxnReply:
         if is_witnessed:
@@ -214,8 +218,9 @@ class Client:
 
     async def count(self, key: str, end: str) -> int:
         """The number of keys in a range, without reading their values."""
-        request = {"success": [{"request_range": {**_span(Get(key, end)), "count_only": True}}]}
-        (found,) = (await self._send(request, None, not self._reads_alone)).responses
+        read = {"request_range": {**_span(Get(key, end)), "count_only": True}}
+        request: Request = {"compare": [], "success": [read], "failure": []}
+        (found,) = (await self._batcher.send(request, self._deadline_s, not self._reads_alone)).responses
         return found.response_range.count if found.response_range else 0
 
     async def revisions(self, spans: Sequence[Get], deadline_s: float | None = None) -> dict[str, int]:
@@ -392,6 +397,7 @@ def _request(operation: Operation) -> dict[str, object]:
     if isinstance(operation, Get):
         order = {"sort_order": "DESCEND"} if operation.descending else {}
         span |= {"keys_only": True} if operation.keys_only else {}
+        span |= {"min_mod_revision": operation.after_revision + 1} if operation.after_revision else {}
         return {"request_range": {**span, **order, "limit": operation.limit}}
     return {"request_delete_range": span}
 

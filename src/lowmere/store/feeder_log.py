@@ -70,15 +70,11 @@ class FeederLog:
 
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self.is_upgraded = False  # as in `store.upgrade`; the worker sets it
+        self.has_new_votes = asyncio.Event()  # The worker's watch sets it.
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision, self._absences = 0, OrderedWriter(client)
         self._same_list: list[RevisionIs] = []
-
-    @property
-    def client(self) -> Client:
-        """Its client of the store, which all the owners of a worker share."""
-        return self._client
 
     @property
     def decided_round(self) -> int:

@@ -17,7 +17,7 @@ orders/F              Overrides: what the operator has told its owner to do
 resumed/F             empty; its revision is that of the last `resume`, which a late `to-share` must not undo
 operators             who may use the API
 changes/NUMBER        the audit log: who changed what, in the order that it was stored; kept for ever
-notice                empty; its revision tells workers that something was changed
+notice                written with every change; it names the feeders that were changed, or is empty for all
 notice/turn           names a change that was overtaken, which others wait for; can be lost
 notice/deleted        empty; its revision is that of the last change that deleted a key
 gap                   RecoveryMarker: the first round after the last restore or recovery
@@ -30,14 +30,16 @@ progress/F            its round so far, and how many farms are missing; for show
 roll/F                which farms those are; likewise
 reports/F             each farm's last health report; likewise
 report-counts/F       those as counts; likewise
-live/F                a metered feeder's real draw and signal, each second; likewise
+live/F                a metered feeder's real draw and signal, each tick; likewise
 openadr/turn          which replica polls the network operator's server; likewise
 openadr/links/R       each replica's link to that server; likewise
+notes/moved           empty; written with every change of owner, so that the owners need not be read
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
+notes/disputed/F      empty; there while its farms' clocks differ from its owner's; written with its progress
 notes/clock/F         whether its farms' clocks agree with its owner's; written with its progress
 absences/F            when its live sum lacked each farm, for a week
 tip/F                 names the last entry of the feeder's log
@@ -84,9 +86,11 @@ LIVE = ROOT + "live/"
 OPENADR_TURN = ROOT + "openadr/turn"
 OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
+MOVED = NOTES + "moved"
 COPIES = NOTES + "copies/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
 CLOCKS = NOTES + "clock/"
+DISPUTED_CLOCKS = NOTES + "disputed/"
 PAGES = NOTES + "pages/"
 LOGOUTS = NOTES + "logouts/"
 ALARMS_SINCE = NOTES + "alarms"
@@ -104,6 +108,10 @@ TARIFF_TERMS = ROOT + "tariff-terms/"
 CURRENCIES = ROOT + "currencies/"
 FETCH_ERRORS = ROOT + "fetch-errors/"
 CAPS = ROOT + "caps/"
+ROSTERS = ROOT + "roster/"
+METERS = ROOT + "meters/"
+RESUMED = ROOT + "resumed/"
+SET_FOR_ONE_FEEDER = ROSTERS, REGISTERS, METERS, CAPS, ORDERS, RESUMED  # by the operator; then its name
 LAST = 10**10 - 1  # No number in a key is higher.
 _PACKS = "/9-"  # after every version, and before LAST, so that a read of all versions finds these too
 
@@ -130,6 +138,11 @@ def feeder_of(key: str) -> str:
     return unquote(key.rpartition("/")[2])
 
 
+def feeder_voted_on(key: str) -> str:
+    """The feeder_id in the key of a vote."""
+    return feeder_of(key.rpartition("/")[0])
+
+
 def day_of(key: str) -> int:
     """The day in a key of recorded draws."""
     return int(key.split("/")[-2])
@@ -145,13 +158,13 @@ class FeederKeys:
 
     def __init__(self, feeder_id: str) -> None:
         self._name = name = quote(feeder_id, safe="")
-        self.roster = f"{ROOT}roster/{name}"
+        self.roster = ROSTERS + name
         self.register = REGISTERS + name
         self.claims = f"{CLAIMS}{name}/"
-        self.meters = f"{ROOT}meters/{name}"
+        self.meters = METERS + name
         self.caps = CAPS + name
         self.orders = ORDERS + name
-        self.resumed = f"{ROOT}resumed/{name}"
+        self.resumed = RESUMED + name
         self.owner = OWNERS + name
         self.progress = PROGRESS + name
         self.roll = f"{ROOT}roll/{name}"
@@ -161,6 +174,7 @@ class FeederKeys:
         self.absences = ABSENCES + name
         self.named = f"{NOTES}named/{name}"
         self.clock = CLOCKS + name
+        self.disputed_clock = DISPUTED_CLOCKS + name
         self.tip = TIPS + name
         self.head = HEADS + name
         self.digest = DIGESTS + name

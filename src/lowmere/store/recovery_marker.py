@@ -52,7 +52,7 @@ class RecoveryMarker(Struct, frozen=True):
     def writes(self) -> list[Operation]:
         """The writes that store the marker and fence every owner, so that the next one reads it."""
         owners = under(layout.OWNERS)
-        return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end)]
+        return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end), Put(layout.MOVED, b"")]
 
 
 def new_restore_id(caught_up_by: str) -> str:

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -25,12 +24,9 @@ from lowmere.store.feeder_log import FeederLog, Fenced, last_outcome
 from lowmere.store.layout import COMING_VOTES, DIGESTS, GAP, HEADS, SETTINGS, FeederKeys
 from lowmere.store.recovery_marker import marker_in
 
-FIRST_WAIT_S, LONGEST_WAIT_S = 0.004, 0.1  # between the owner's reads
-SHARED_WAIT_S = 0.01  # between the reads of all a worker's owners, or they keep the signers from the store
+FIRST_WAIT_S, LONGEST_WAIT_S = 0.05, 1.0  # between the owner's reads, unless its watch reports a vote sooner
 VOTE_S = 2.0  # that a reader waits for a vote that is missing. One takes milliseconds.
 LOOK_S = 0.05  # between its reads
-
-_counting: WeakKeyDictionary[Client, int] = WeakKeyDictionary()  # how many of its owners wait for votes
 
 
 def votes_in(items: Sequence[Item]) -> list[Vote]:
@@ -63,21 +59,14 @@ async def count_votes(
 
     Either takes a majority's votes, so each write of the digest is attested before the next.
     """
-    _counting[log.client] = _counting.get(log.client, 0) + 1
-    try:
-        return await _count_votes(log, keys, head, own, clock)
-    finally:
-        _counting[log.client] -= 1
-
-
-async def _count_votes(
-    log: FeederLog, keys: FeederKeys, head: Head | None, own: Credentials, clock: Clock
-) -> Count:
-    replicas, wait_s = own.replicas, FIRST_WAIT_S
+    replicas, wait_s = own.replicas, 0.0
     outcome = decode(head.outcome.body, Outcome) if head and not head.withdrawn_from else None
     while True:
-        await asyncio.sleep(max(wait_s, SHARED_WAIT_S * (_counting[log.client] - 1)))
-        wait_s = min(1.2 * wait_s, LONGEST_WAIT_S)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                await log.has_new_votes.wait()
+        log.has_new_votes.clear()
+        wait_s = min(max(1.5 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S)
         digests, items, marks = await log.read(Get(keys.digest), under(keys.votes), Get(keys.given_up))
         if not digests:
             raise Fenced  # The next owner stores it again.

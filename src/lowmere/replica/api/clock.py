@@ -1,5 +1,6 @@
 """Confirming the replicas' clocks, refusing changes while they are in doubt, and skipping rounds."""
 
+import contextlib
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -22,9 +23,10 @@ from lowmere.replica.ownership.heartbeat import WrongClock
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Client, Get, Put, under
+from lowmere.store.client import Client, Get, Item, Put, under
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in
+from lowmere.store.upgrade import is_upgraded_in
 
 routes = Routes()
 # The operator's word outweighs the farms' until each has had to tell its time again.
@@ -107,15 +109,33 @@ def _agreed_now_s(call: RequestContext, callers: datetime) -> float:
     return now_s
 
 
+def _clock_reads(limit: int) -> list[Get]:
+    prefixes = layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.CLOCKS
+    return [Get(layout.SETTINGS), Get(layout.GAP), *(under(each, limit) for each in prefixes)]
+
+
+SAMPLE = 4  # feeders
+CLOCK_READS = Get(layout.UPGRADED), under(layout.DISPUTED_CLOCKS, 1), *_clock_reads(SAMPLE)
+
+
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     """Raises WrongClock if `now_s` is far from every feeder's last round, or if the owners doubt theirs.
 
     That is so if all replicas' clocks have jumped. A change made then would drop caps and free shares whose
     time is not up. After an outage it lasts until farms' clocks have let a round open.
     """
-    spans = Get(layout.SETTINGS), Get(layout.GAP), under(layout.TIPS), under(layout.ORDERS)
-    notes = under(layout.PROGRESS), under(layout.CLOCKS)
-    stored, gaps, tips, orders, progresses, clocks = await client.read(*spans, *notes)
+    upgraded, disputes, *found = await client.read(*CLOCK_READS)
+    if any(len(items) == SAMPLE for items in found):
+        # With no dispute anywhere, a few feeders can clear the clock. Only all of them can put it in doubt.
+        with contextlib.suppress(WrongClock):
+            if is_upgraded_in(upgraded) and not disputes:
+                return _judge_clock(now_s, found)
+        found = await client.read(*_clock_reads(limit=0))
+    return _judge_clock(now_s, found)
+
+
+def _judge_clock(now_s: float, found: list[list[Item]]) -> None:
+    stored, gaps, tips, orders, progresses, clocks = found
     if not stored or not tips or (gap := marker_in(gaps)).is_restoring:
         return
     settings = decode(stored[0].value, Settings)

@@ -28,6 +28,7 @@ from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, val
 from lowmere.store.credentials import Operator, Role, login_digest
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 
+LOGIN_READS = Get(layout.OPERATORS), Get(layout.SETTINGS), Get(layout.GAP), under(layout.LOGOUTS)
 REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
@@ -93,15 +94,16 @@ class Logins:
         with contextlib.suppress(OSError):
             self._last = copy.read_bytes()
 
-    async def name(self, request: web.Request, role: Role) -> str:
+    async def name(self, request: web.Request, role: Role, own: Client | None = None) -> str:
         """The name of whoever sent the request. Raises an HTTP 401 or 403 unless they have the role.
 
         Health matters most when this replica's own member is out, so the logins are then read from another.
+        `own` is the request's client of this replica's member, if it has one.
         """
         if not bearer_token(request) and not _cookie(request, role):
             raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
         refuse_unbound(request)
-        logins, request[REVISION_BASE], _ = await self._read_anywhere()
+        logins, request[REVISION_BASE], _ = await self._read_anywhere(own)
         name = name_among(logins, request, role)
         if not bearer_token(request) and self._logouts.has_ended(name, _cookie(request, role)):
             raise web.HTTPUnauthorized(text="this login has logged out")
@@ -166,15 +168,14 @@ class Logins:
                     saved = last
             await asyncio.sleep(REFRESH_S)
 
-    async def _read_anywhere(self) -> tuple[list[Item], int, Client]:
+    async def _read_anywhere(self, own: Client | None = None) -> tuple[list[Item], int, Client]:
         try:
-            return *await self._read(self._own), self._own
+            return *await self._read(own or self._own), self._own
         except StoreUnavailable:
             return *await self._read(voter := await self._monitor.voter()), voter
 
     async def _read(self, client: Client) -> tuple[list[Item], int]:
-        gets = map(Get, (layout.OPERATORS, layout.SETTINGS, layout.GAP))
-        logins, settings, gaps, logouts = await client.read(*gets, under(layout.LOGOUTS))
+        logins, settings, gaps, logouts = await client.read(*LOGIN_READS)
         refuse_if_half_restored(settings, gaps)
         self._last = logins[0].value if logins else self._last
         self._logouts.take(logouts, base := revision_base(marker_in(gaps)))

@@ -38,6 +38,7 @@ from lowmere.replica.api.connections import LoginLimiter
 from lowmere.replica.api.login import CONFIG, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
+from lowmere.replica.api.usual_reads import usual_reads
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
 from lowmere.replica.monitoring.notes import keep_notes
@@ -52,6 +53,7 @@ from lowmere.store.backup import MAX_UPLOAD_BYTES
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.latest_keys import LatestKeys
+from lowmere.store.read_ahead import ReadAhead
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
 from lowmere.store.versions import keep_packed
 
@@ -151,10 +153,13 @@ class Api:
             response.force_close()
             response.headers[hdrs.CONNECTION] = "close"
 
-    async def _who(self, route: Route, request: web.Request) -> str:
+    async def _who(self, route: Route, request: web.Request, store: ReadAhead) -> str:
+        """The sender's login. If the last logins knew them, the request's usual reads come with that."""
         if route.role == "meter":
             return await self._forwarder.log_in(request)
-        return await self._logins.name(request, route.role) if route.role else ""
+        if route.role and not self._logins.is_stranger(request):
+            await store.fetch(usual_reads(route, request.match_info.get("feeder_id")))
+        return await self._logins.name(request, route.role, store.client) if route.role else ""
 
     async def _check_store_is_filled(self) -> None:
         """An empty store would say that a sound token is unknown. `Logins` sees to that for operators'."""
@@ -180,25 +185,25 @@ class Api:
             await self._wait_at_the_gate()
         if route.role == "meter" or is_join:
             await self._check_store_is_filled()
-        who = await self._who(route, request)
+        who = await self._who(route, request, store := ReadAhead(self._client))
         if who:  # A cookie is counted apart, so that a copy of one can't close its token's connections.
             self._connections.log_in(request.protocol, (who, bool(bearer_token(request))))
         if route.method != "GET":
             request = await _with_body(route, request, caller.patience_s)
-            await self._who(route, request)
+            await self._who(route, request, store)
         if route.needs_a_sound_clock:
-            await check_clock(self._client, len(current_peers(self._config.member)))
-            await clock.check_clock_against_rounds(self._client, self._clock.now_s())
+            await check_clock(store.client, len(current_peers(self._config.member)))
+            await clock.check_clock_against_rounds(store.client, self._clock.now_s())
         operator = caller if route.role == "operator" else None
         try:
             answer = await route.answer(
-                RequestContext(who, self._client, self._config, self._clock, request, operator)
+                RequestContext(who, store.client, self._config, self._clock, request, operator)
             )
         except web.HTTPPreconditionFailed:
             await turns.take(self._client, who, request)
             raise
         if route.method == "GET":
-            await self._who(route, request)
+            await self._who(route, request, store)
         elif self._copy and route.role != "meter":
             await self._copy.before_confirming()
         return answer

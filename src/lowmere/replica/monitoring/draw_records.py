@@ -17,7 +17,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.monitoring.draw import CapBreach, DrawNow, LiveDraw, MeasuredMean, Reserved
 from lowmere.runtime.clock import INTERVAL_S
 
-STALE_S = 5.0  # after which a record says nothing of the present
+STALE_S = TICK_S + 5.0  # after which a record says nothing of the present. One is stored each tick.
 OVERDUE_S = 60.0  # after which its age is itself an alarm
 
 

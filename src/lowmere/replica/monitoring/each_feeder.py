@@ -10,7 +10,7 @@ from lowmere.store.client import Item
 
 T = TypeVar("T")
 
-AT_ONCE = 16  # feeders that are read together
+AT_ONCE = 64  # feeders that are read together, and so in one request
 
 
 async def for_each(feeder_ids: Collection[str], read: Callable[[str], Awaitable[T]]) -> dict[str, T]:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from lowmere.replica.monitoring.diagnosis import (
     is_other_software,
 )
 from lowmere.replica.monitoring.draw_records import interval_means, live_draw
-from lowmere.replica.monitoring.each_feeder import by_feeder, for_each
+from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.replica.monitoring.faulty_farms import FaultyFarms
 from lowmere.replica.monitoring.health import (
     FeederDetail,
@@ -37,12 +38,24 @@ from lowmere.replica.ownership.heartbeat import FailureDetector
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, under, value_of
+from lowmere.store.client import Client, Get, value_of
 from lowmere.store.credentials import read_register
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
+from lowmere.store.tables import Table, refresh
 
 MOST_ROUNDS_BEHIND = 2  # that a progress record may be, and still be taken for one about to be replaced
+
+
+class _Records(NamedTuple):
+    """What owners and the operator store of each feeder."""
+
+    owners: Table[WorkerId]
+    tips: Table[Tip]
+    orders: Table[Overrides]
+    progresses: Table[FeederProgress]
+    report_counts: Table[ReportCounts]
+    draws: Table[DrawRecord]
 
 
 class FeederReader:
@@ -54,6 +67,14 @@ class FeederReader:
         self._listings, self._detector, self._clock = listings, detector, clock
         self._decisions = LastDecisions(cluster_key)
         self._faulty = FaultyFarms()
+        self._records = _Records(
+            Table.of(layout.OWNERS, WorkerId),
+            Table.of(layout.TIPS, Tip),
+            Table.of(layout.ORDERS, Overrides),
+            Table.of(layout.PROGRESS, FeederProgress),
+            Table.of(layout.REPORT_COUNTS, ReportCounts),
+            Table.of(layout.LIVE, DrawRecord),
+        )
         self._draws: dict[str, DrawRecord] = {}
         self._acks_known_s: dict[str, float] = {}
 
@@ -68,25 +89,22 @@ class FeederReader:
         patient_until_s: float,
     ) -> tuple[FeederHealth, ...]:
         """Every feeder's health. The listings and the detector must have been brought up to date."""
-        prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
-        items = await client.read(*map(under, (*prefixes, layout.LIVE)))
-        owners, tips = by_feeder(items[0], WorkerId), by_feeder(items[1], Tip)
-        orders, progresses = by_feeder(items[2], Overrides), by_feeder(items[3], FeederProgress)
-        report_counts, self._draws = by_feeder(items[4], ReportCounts), by_feeder(items[5], DrawRecord)
-        fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
+        await refresh(client, *(records := self._records))
+        owners, fences, tips = records.owners.rows, records.owners.revisions, records.tips.rows
+        report_counts, revisions = records.report_counts.rows, records.report_counts.revisions
+        orders, progresses, self._draws = records.orders.rows, records.progresses.rows, records.draws.rows
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
         unmetered = {
             each: own.roster_revision for each, own in self._listings.by_feeder.items() if own.unseen
         }
-        decisions = await for_each(
-            sizes,
-            lambda each: self._decisions.read(
-                client, each, tips.get(each, Tip()).decided_round, patient_until_s, unmetered.get(each, 0)
-            ),
+        rounds = {each: (tips.get(each, Tip()).decided_round, unmetered.get(each, 0)) for each in sizes}
+        decisions = {each: self._decisions.known(each, *rounds[each]) for each in sizes}
+        decisions |= await for_each(
+            [each for each in sizes if not decisions[each]],
+            lambda each: self._decisions.read(client, each, patient_until_s, rounds[each][1]),
         )
-        revisions = {layout.feeder_of(item.key): item.revision for item in items[4]}
         faulty_farms = await for_each(
             [each for each, counts in report_counts.items() if counts.faulty],
             lambda each: self._faulty.read(client, each, revisions[each]),
@@ -139,7 +157,7 @@ class FeederReader:
                     is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
                     unseen=unseen,
                     faulty_farms=faulty_farms.get(feeder_id, {}),
-                    revoked=self._listings.revoked[feeder_id].farms,
+                    revoked=self._listings.revoked[feeder_id],
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.

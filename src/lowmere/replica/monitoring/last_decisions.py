@@ -45,20 +45,20 @@ class LastDecisions:
         self._cluster_key = cluster_key
         self._decisions: dict[str, LastDecision] = {}
 
+    def known(self, feeder_id: str, round: int, roster_revision: int) -> LastDecision | None:
+        """The decision that was last read, if it is signed, and is of this round and roster."""
+        known = self._decisions.get(feeder_id)
+        is_current = known and (known.last.round, known.roster_revision) == (round, roster_revision)
+        return known if known and known.last.is_signed and is_current else None
+
     async def read(
-        self, client: Client, feeder_id: str, round: int, patient_until_s: float, roster_revision: int = 0
+        self, client: Client, feeder_id: str, patient_until_s: float, roster_revision: int = 0
     ) -> LastDecision | None:
-        """The decision of `round` or a later one. Signatures are awaited until that monotonic time.
+        """The feeder's last decision. Signatures are awaited until that monotonic time.
 
         Given the revision of its roster, it also works out the room that the feeder's reserves take.
         """
         known = self._decisions.get(feeder_id)
-        if (
-            known
-            and known.last.is_signed
-            and (known.last.round, known.roster_revision) == (round, roster_revision)
-        ):
-            return known
         until_s = patient_until_s if not known or known.last.is_signed else -math.inf
         keys = layout.FeederKeys(feeder_id)
         if not (stored := await read_head(client, keys, self._cluster_key, until_s)):

@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import ReplicaList
-from lowmere.core.protocol.signer import Digest, Vote
+from lowmere.core.protocol.signer import Digest, Position, Vote
 from lowmere.replica.monitoring.health import FeederHealth
 from lowmere.store import layout
-from lowmere.store.client import Client, Item, under
+from lowmere.store.client import Client, Item
 from lowmere.store.copy_notes import COPY_S
+from lowmere.store.tables import Table, refresh
 from lowmere.store.votes import LOOK_S, VOTE_S
 
 
@@ -56,6 +57,9 @@ class VoteWatch:
 
     def __init__(self) -> None:
         self._missing: set[MissingVote] = set()
+        self._digests = Table(layout.DIGESTS, lambda item: item)
+        self._stored = Table(layout.VOTES, _settled_by, _name_of_vote)
+        self._coming = Table(layout.COMING_VOTES, _settled_by, _name_of_vote)
 
     async def read(
         self, client: Client, listed: ReplicaList, up: Collection[str], feeder_ids: Collection[str]
@@ -64,12 +68,13 @@ class VoteWatch:
 
         Every feeder's round ends at once, so a replica that votes on any meanwhile is taken to be at work.
         """
-        gets = under(layout.VOTES), under(layout.COMING_VOTES)
-        digests, votes, coming = await client.read(under(layout.DIGESTS), *gets)
-        digests = [each for each in digests if layout.feeder_of(each.key) in feeder_ids]
-        until_s, at_first = time.monotonic() + VOTE_S, _missing(digests, votes + coming, listed)
+        await refresh(client, self._digests, self._stored, self._coming)
+        digests = {each: digest for each, digest in self._digests.rows.items() if each in feeder_ids}
+        until_s, at_first = time.monotonic() + VOTE_S, None
         while True:
-            uncast, unstored = _missing(digests, votes + coming, listed), _missing(digests, votes, listed)
+            uncast = _missing(digests, self._stored.rows | self._coming.rows, listed)
+            unstored = _missing(digests, self._stored.rows, listed) if self._coming.rows else uncast
+            at_first = uncast if at_first is None else at_first
             # Only a lone replica's vote can wait for the outside copies for long.
             awaited = uncast if listed.majority > 1 else unstored
             if {each for each in awaited if each.replica in up} <= self._missing:
@@ -77,38 +82,43 @@ class VoteWatch:
             if time.monotonic() >= until_s:
                 break
             await asyncio.sleep(LOOK_S)
-            votes, coming = await client.read(*gets)
+            await refresh(client, self._stored, self._coming)
         at_work = {each.replica for each in (at_first | unstored) - uncast if each.replica in up}
         missing = {each for each in uncast if each in self._missing or each.replica not in at_work}
         self._missing = {each for each in missing if each.replica in up}
         return Votes(missing, awaited - missing, _starts_s(digests))
 
 
-def _starts_s(digests: list[Item]) -> dict[str, float]:
+def _starts_s(digests: dict[str, Item]) -> dict[str, float]:
     starts_s = {}
-    for each in digests:
+    for feeder_id, each in digests.items():
         with contextlib.suppress(Malformed):
-            starts_s[layout.feeder_of(each.key)] = decode(each.value, Digest).start_s
+            starts_s[feeder_id] = decode(each.value, Digest).start_s
     return starts_s
 
 
-def _missing(digests: list[Item], votes: list[Item], listed: ReplicaList) -> set[MissingVote]:
-    stored = {item.key.removeprefix(layout.COMING_VOTES): item.value for item in votes}
+def _missing(
+    digests: dict[str, Item], votes: dict[str, Position | None], listed: ReplicaList
+) -> set[MissingVote]:
+    """Those that neither sign nor refuse this write of a digest, or one that has been made since."""
+    voters = [(replica.name, replica.signing_key.hex()) for replica in listed.replicas]
     return {
-        MissingVote(feeder_id, replica.name)
-        for digest in digests
-        for feeder_id in [layout.feeder_of(digest.key)]
-        for replica in listed.replicas
-        if not _settles(stored.get(layout.FeederKeys(feeder_id).vote(replica.signing_key)), digest)
+        MissingVote(feeder_id, name)
+        for feeder_id, digest in digests.items()
+        for name, key in voters
+        for at in [votes.get(f"{digest.key.removeprefix(layout.DIGESTS)}/{key}")]
+        if not (at and at.created == digest.created and at.writes >= digest.writes)
     }
 
 
-def _settles(stored: bytes | None, digest: Item) -> bool:
-    """Whether the vote signs or refuses this write of the digest, or one that has been made since."""
+def _name_of_vote(key: str) -> str:
+    """FEEDER/KEY, whether the vote is stored or coming."""
+    return key.removeprefix(layout.COMING_VOTES).removeprefix(layout.VOTES)
+
+
+def _settled_by(item: Item) -> Position | None:
+    """The write of the digest that this vote signs or refuses, if any."""
     with contextlib.suppress(Malformed):
-        if stored:
-            vote = decode(stored, Vote)
-            at = vote.latest.position
-            is_current = at.created == digest.created and at.writes >= digest.writes
-            return is_current and bool(vote.signature or vote.refusal)
-    return False
+        vote = decode(item.value, Vote)
+        return vote.latest.position if vote.signature or vote.refusal else None
+    return None

@@ -35,6 +35,7 @@ from lowmere.store.client import (
     Client,
     Delete,
     Get,
+    Item,
     Put,
     RevisionIs,
     StoreUnavailable,
@@ -43,6 +44,7 @@ from lowmere.store.client import (
     value_of,
 )
 from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.tables import Table, refresh
 
 if TYPE_CHECKING:
     from lowmere.replica.openadr.ven2 import Ven2
@@ -93,7 +95,7 @@ class _Follower:
         self._config, self._openadr, self._client, self._clock = config, openadr, client, clock
         self._name, self._ven = config.member.name, _connect(openadr, clock)
         self._seen_revision, self._seen_s = 0, time.monotonic()  # of the turn, and when it changed
-        self._usual_kw: tuple[int, dict[str, float]] = -1, {}  # as of that revision of the notice
+        self._usual_kw = Table(layout.ROSTERS, lambda item: decode(item.value, Feeder).cap_kw)
 
     async def run(self) -> None:
         try:
@@ -181,8 +183,13 @@ class _Follower:
         if listed.doubt:
             unread |= {cap.event_id for item in items for cap in caps_in([item], 0)} - read.keys()
         call = Transaction(WHO, self._client, self._config, self._clock)
-        for feeder_id in sorted({*wanted, *(layout.feeder_of(item.key) for item in items)}):
-            await store_event_caps(call, feeder_id, wanted[feeder_id], unread, fence)
+        stored = {layout.feeder_of(item.key): [item] for item in items}
+        for feeder_id in sorted({*wanted, *stored}):
+            _, added, ended = _revised(
+                stored.get(feeder_id, []), wanted[feeder_id], unread, self._clock.now_s()
+            )
+            if added or ended:
+                await store_event_caps(call, feeder_id, wanted[feeder_id], unread, fence)
         await self._ven.answer(listed, {event_id: not each.problem for event_id, each in read.items()})
         return (listed.doubt,) * bool(listed.doubt) + tuple(
             f"{'Keeping only part of' if each.is_read or each.caps else 'Not keeping'} OpenADR event "
@@ -192,14 +199,11 @@ class _Follower:
         )
 
     async def _read_usual_caps(self) -> dict[str, float]:
-        """Each feeder's own cap. Rosters are large, so they are read again only after a change."""
-        notices, sizes = await self._client.read(Get(layout.NOTICE), Get(layout.FEEDERS))
-        if revision_of(notices) != self._usual_kw[0] or not self._usual_kw[1]:
-            keys = [layout.FeederKeys(each).roster for each in value_of(sizes, dict[str, int], {})]
-            rosters = [item for key in keys for item in (await self._client.read(Get(key)))[0]]
-            feeders = (decode(item.value, Feeder) for item in rosters)
-            self._usual_kw = revision_of(notices), {each.feeder_id: each.cap_kw for each in feeders}
-        return self._usual_kw[1]
+        """Each feeder's own cap. Rosters are large, so only those that have changed are read."""
+        (sizes,) = await self._client.read(Get(layout.FEEDERS))
+        await refresh(self._client, self._usual_kw)
+        usual_kw = self._usual_kw.rows
+        return {each: usual_kw[each] for each in value_of(sizes, dict[str, int], {}) if each in usual_kw}
 
 
 @update
@@ -211,27 +215,17 @@ async def store_event_caps(
     The operator's own caps stay. So do those of the `unread` events, whose new limits are not known.
     So does one whose time has run out, until its quarter-hour ends: the server drops that as if cancelled.
     """
-    key, now = layout.FeederKeys(feeder_id).caps, int(call.clock.now_s() // INTERVAL_S)
+    key, now = layout.FeederKeys(feeder_id).caps, int((now_s := call.clock.now_s()) // INTERVAL_S)
     turns, stored = await call.read(layout.OPENADR_TURN, key)
     if revision_of(turns) != fence:
         raise _Overtaken
-    firsts: dict[TemporaryCap, TemporaryCap] = {}  # of those that are the same once widened
-    asked = dict.fromkeys(firsts.setdefault(replace(c, widened_s=0.0), c) for c in wanted if c.end > now)
-
-    def stays(cap: TemporaryCap) -> bool:
-        has_run_out = cap.end * INTERVAL_S - cap.widened_s <= call.clock.now_s() + SERVER_AHEAD_S
-        return not cap.event_id or cap.event_id in unread or has_run_out or replace(cap, announced=0) in asked
-
-    kept = list(filter(stays, before := caps_in(stored, now)))
-    known = {replace(cap, announced=0) for cap in kept}
-    # An owner's clock may lag, or ours may be fast.
-    added = [replace(cap, announced=min(now - 1, cap.start)) for cap in asked if cap not in known]
-    if not (ended := [cap for cap in before if cap not in kept]) and not added:
+    kept, added, ended = _revised(stored, wanted, unread, now_s)
+    if not added and not ended:
         return
     writes = [Put(key, encode([*lately_ended(stored, now), *kept, *added]))]
     (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
     usual_kw = min((decode(each.value, Feeder).cap_kw for each in rosters), default=math.inf)
-    if (first := first_lowered(before, added, now, usual_kw)) is not None:
+    if (first := first_lowered(caps_in(stored, now), added, now, usual_kw)) is not None:
         writes += (await fall_back_until_checked(call, feeder_id, first * INTERVAL_S))[0]
     words = [f"capped {feeder_id} at {caps_in_words(added)}"] if added else []
     words += [f"cancelled the cap on {feeder_id} of {caps_in_words(ended)}"] if ended else []
@@ -239,6 +233,25 @@ async def store_event_caps(
     what = AuditEvent("; ".join(words), kind, feeder_id, min(cap.cap_kw for cap in added or ended))
     await call.commit(what._replace(cap_ids=tuple(map(cap_id, added))), *writes)
     log.info("OpenADR: %s", what.what, extra={"feeder": feeder_id})
+
+
+def _revised(
+    stored: list[Item], wanted: Sequence[TemporaryCap], unread: Collection[str], now_s: float
+) -> tuple[list[TemporaryCap], list[TemporaryCap], list[TemporaryCap]]:
+    """The caps that `store_event_caps` keeps, adds and ends."""
+    now = int(now_s // INTERVAL_S)
+    firsts: dict[TemporaryCap, TemporaryCap] = {}  # of those that are the same once widened
+    asked = dict.fromkeys(firsts.setdefault(replace(c, widened_s=0.0), c) for c in wanted if c.end > now)
+
+    def stays(cap: TemporaryCap) -> bool:
+        has_run_out = cap.end * INTERVAL_S - cap.widened_s <= now_s + SERVER_AHEAD_S
+        return not cap.event_id or cap.event_id in unread or has_run_out or replace(cap, announced=0) in asked
+
+    kept = list(filter(stays, before := caps_in(stored, now)))
+    known = {replace(cap, announced=0) for cap in kept}
+    # An owner's clock may lag, or ours may be fast.
+    added = [replace(cap, announced=min(now - 1, cap.start)) for cap in asked if cap not in known]
+    return kept, added, [cap for cap in before if cap not in kept]
 
 
 def first_lowered(

@@ -97,6 +97,11 @@ class ClockCheck:
             return False
         return not self.guard.jumps.recent_jump_s(now, machine.config.settings)
 
+    async def until_in_doubt(self) -> None:
+        """Returns once `count_votes` or `must_reload` may have something to find."""
+        if self.guard and self.guard.until_in_doubt and not (self.is_outvoted or self._was_set):
+            await self.guard.until_in_doubt()
+
     async def wait_out_a_jump(self) -> None:
         """If our clock has jumped, wait until the other replicas agree with it.
 

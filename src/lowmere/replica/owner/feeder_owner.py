@@ -193,6 +193,11 @@ class Owner:
     def is_upgraded(self, is_upgraded: bool) -> None:
         self._log.is_upgraded = is_upgraded
 
+    @property
+    def has_meters(self) -> bool:
+        """Whether any meter was ever enrolled on the feeder."""
+        return self._meters_revision > 0
+
     def admits(self, site_id: str) -> bool:
         """Whether the round has this farm, or the live loop does, which follows the roster at once."""
         machine = self.machine
@@ -343,6 +348,10 @@ class Owner:
         """Note that the operator has changed something, which is then read before the next entry."""
         self._driver.notice()
 
+    def notice_votes(self) -> None:
+        """Note that a replica has stored a vote on this feeder."""
+        self._log.has_new_votes.set()
+
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:
             if not self.clock_check.doubt:
@@ -397,6 +406,7 @@ class Owner:
             self._count_clocks(machine)
             if self.clock_check.must_reload(machine):
                 raise ClockWasSet
+            await self.clock_check.until_in_doubt()
 
     async def _read_feeder(self, now_s: float) -> FeederConfig:
         interval = int(now_s // INTERVAL_S)

@@ -6,7 +6,7 @@ stops rounds until its time has come. Replicas often share a time server, so the
 
 import math
 import statistics
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple
 
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
@@ -75,9 +75,17 @@ def would_skip_rounds(last_round: int, settings: Settings, now_s: float) -> bool
 class ClockGuard:
     """One owner's evidence about its clock: the last round, a jump, farms' clocks and the operator's word."""
 
-    def __init__(self, jumps: JumpDetector, is_disputed: Callable[[], bool] = bool) -> None:
-        """`is_disputed` says whether the replicas' clocks have no majority, so that farms' must decide."""
-        self.is_disputed = is_disputed
+    def __init__(
+        self,
+        jumps: JumpDetector,
+        is_disputed: Callable[[], bool] = bool,
+        until_in_doubt: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """`is_disputed` says whether the replicas' clocks have no majority, so that farms' must decide.
+
+        `until_in_doubt` is for its owner to wait on. With none, that looks at the clock again and again.
+        """
+        self.is_disputed, self.until_in_doubt = is_disputed, until_in_doubt
         self.confirmed_s: float | None = None  # by `lowmere confirm-clock`
         self.jumps = jumps
         self._farm_offsets_s: dict[str, float] = {}  # each one's wall clock less our monotonic one

@@ -33,10 +33,10 @@ from lowmere.store.client import (
     Item,
     Operation,
     Put,
-    RevisionIs,
     StoreUnavailable,
     revision_of,
     under,
+    value_of,
 )
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.upgrade import GENERATION, is_upgraded_in
@@ -48,6 +48,7 @@ DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the st
 BEAT_S_PER_FARM = 0.0001
 
 EARLIER_FORMAT = 2  # of heartbeats, until every replica is upgraded
+READ_ALL_BEATS = 120  # between reads of every owner, in case one was changed by hand
 CLOCK_LOOKS = 10
 LEAD_LOOK_S = 1.0  # at least
 
@@ -97,7 +98,7 @@ class ClusterView:
     clock_error_s: float = 0.0  # by which this worker's clock may be out, unless it is close to most
     is_upgraded: bool = False  # Every replica runs this release: see `store.upgrade`.
 
-    @property
+    @cached_property
     def timings(self) -> Timings:
         """The timings in force."""
         return timings_for(self.settings, self.sizes)
@@ -219,12 +220,38 @@ class FailureDetector:
         return time.time() + next(offsets_s, 0.0)
 
 
+class _Feeders(NamedTuple):
+    """The part of a view that grows with the feeders."""
+
+    revisions: tuple[int, int]  # of `layout.MOVED` and `layout.FEEDERS`. The rest stands while these do.
+    sizes: dict[str, int]
+    owners: dict[str, WorkerId]
+    fences: dict[str, int]
+
+    @classmethod
+    def of(cls, revisions: tuple[int, int], sizes: list[Item], owners: list[Item]) -> "_Feeders":
+        workers = {value: decode(value, WorkerId) for value in {each.value for each in owners}}
+        by_feeder = {layout.feeder_of(each.key): each for each in owners}
+        return cls(
+            revisions,
+            value_of(sizes, dict[str, int], {}),
+            {feeder_id: workers[each.value] for feeder_id, each in by_feeder.items()},
+            {feeder_id: each.revision for feeder_id, each in by_feeder.items()},
+        )
+
+
 class HeartbeatSender:
     """Stores one worker's heartbeats, and reads the state of the cluster with each."""
 
     def __init__(self, client: Client, worker: WorkerId) -> None:
         self._writer, self._worker = OrderedWriter(client), worker
         self._detector, self._beats = FailureDetector(), 0
+        self._feeders: _Feeders | None = None
+        self.notices: list[Item] = []  # what the last heartbeat read of `layout.NOTICE`
+
+    def forget_owners(self) -> None:
+        """Have the next heartbeat read every feeder's owner."""
+        self._feeders = None
 
     def has_seen_upgraded(self, replicas: Iterable[str]) -> bool:
         """Whether the latest heartbeats show that all these replicas run this release."""
@@ -248,14 +275,10 @@ class HeartbeatSender:
         put = Put(
             _key_of(me), encode(mine) if self._detector.is_upgraded else encode_as(mine, EARLIER_FORMAT)
         )
-        gets = map(
-            Get, (layout.UPGRADED, layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS)
-        )
-        operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
-        if not (result := await self._writer.txn((), operations, (), deadline_s)).succeeded:
-            raise StoreUnavailable("another process has stored this worker's heartbeat")
-        *_, upgraded, lists, notices, settings, sizes, beats, stored_owners = result.items
-        if not settings:
+        if not self._detector.is_upgraded or self._beats % READ_ALL_BEATS == 0:
+            self.forget_owners()  # An earlier release changes an owner, and does not write `layout.MOVED`.
+        upgraded, lists, self.notices, settings, beats = await self._store(put, deadline_s)
+        if not settings or not (feeders := self._feeders):
             return None
         self._beats += 1
         self._detector.is_upgraded |= is_upgraded_in(upgraded)
@@ -264,16 +287,15 @@ class HeartbeatSender:
         )
         errors_s = self._detector.leads.errors_s
         live = frozenset(each for each in live if each.replica not in errors_s) or live
-        owners = {layout.feeder_of(item.key): decode(item.value, WorkerId) for item in stored_owners}
         fresh = [each.beat for each in seen.values() if each.seen_at == self._beats]
         return ClusterView(
             decode(settings[0].value, Settings),
-            decode(sizes[0].value, dict[str, int]),
+            feeders.sizes,
             live,
-            owners,
-            {layout.feeder_of(item.key): item.revision for item in stored_owners},
+            feeders.owners,
+            feeders.fences,
             {each.beat.worker: int(self._beats - each.seen_at) for each in self._detector.admitted},
-            revision_of(notices),
+            revision_of(self.notices),
             revision_of(lists),
             self._detector.resigned(),
             tuple((beat.worker.replica, stray) for beat in fresh for stray in beat.strays),
@@ -282,6 +304,22 @@ class HeartbeatSender:
             errors_s.get(me.replica, 0.0),
             self._detector.is_upgraded,
         )
+
+    async def _store(self, put: Put, deadline_s: float) -> list[list[Item]]:
+        """Returns what is read with the heartbeat. It is stored again if the feeders must be read."""
+        keys = layout.UPGRADED, layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS
+        marks = Get(layout.MOVED), Get(layout.FEEDERS, keys_only=True)
+        usual: list[Operation] = [put, *map(Get, keys), under(layout.WORKERS), *marks]
+        while True:
+            large = [] if self._feeders else [Get(layout.FEEDERS), under(layout.OWNERS)]
+            if not (result := await self._writer.txn((), usual + large, (), deadline_s)).succeeded:
+                raise StoreUnavailable("another process has stored this worker's heartbeat")
+            _, *found, moved, listed = result.items[: len(usual)]
+            if large:
+                self._feeders = _Feeders.of((revision_of(moved), revision_of(listed)), *result.items[-2:])
+            if self._feeders and self._feeders.revisions == (revision_of(moved), revision_of(listed)):
+                return found
+            self.forget_owners()
 
 
 async def forget_former_workers(client: Client, view: ClusterView, replica: str, workers: int) -> None:
@@ -292,15 +330,6 @@ async def forget_former_workers(client: Client, view: ClusterView, replica: str,
 
 def _key_of(worker: WorkerId) -> str:
     return f"{layout.WORKERS}{worker.replica}/{worker.index}"
-
-
-async def assign(
-    client: Client, feeder_id: str, fence: int, worker: WorkerId, deadline_s: float
-) -> int | None:
-    """Give the feeder to `worker`, unless it has changed hands since `fence`. Returns the new fence."""
-    key = layout.FeederKeys(feeder_id).owner
-    result = await client.txn([RevisionIs(key, fence)], [Put(key, encode(worker))], (), deadline_s)
-    return result.revision if result.succeeded else None
 
 
 async def check_clock(client: Client, replicas: int, start_s: float = 0.0) -> None:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from itertools import accumulate
 from types import MappingProxyType
 
 from msgspec import Struct
@@ -88,7 +89,7 @@ def handover(
     """The one move, if any, that `giver` should make. Only the worker with the best move makes it."""
     if any(owners.get(feeder) not in live for feeder in sizes):
         return None
-    if any(any(_turn_of(owners[feeder], resigned.get(feeder, {}))) for feeder in sizes):
+    if any(any(_turn_of(owners[feeder], resigned[feeder])) for feeder in resigned.keys() & sizes.keys()):
         return None  # That feeder is going round the workers, and each move of it would move another.
     load = _loads(sizes, {feeder: owners[feeder] for feeder in sizes})
     taker = min(live, key=lambda worker: (load[worker], worker.index, worker.replica))
@@ -96,10 +97,39 @@ def handover(
     def gain(feeder: str) -> int:
         return min(sizes[feeder], load[owners[feeder]] - load[taker] - sizes[feeder])
 
-    movable = [feeder for feeder in sizes if not any(_turn_of(taker, resigned.get(feeder, {})))]
+    movable = [each for each in sizes if each not in resigned or not any(_turn_of(taker, resigned[each]))]
     worthwhile = [feeder for feeder in movable if gain(feeder) > WORTH_MOVING * load[owners[feeder]]]
     best = max(worthwhile, key=lambda feeder: (gain(feeder), feeder), default=None)
     return (best, taker) if best is not None and owners[best] == giver else None
+
+
+def evening_out(
+    sizes: Mapping[str, int],
+    owners: Mapping[str, WorkerId],
+    live: Collection[WorkerId],
+    resigned: Resigned = _NOBODY,
+) -> dict[str, WorkerId]:
+    """The new owners of feeders that are worth moving together, though each may be too small by itself.
+
+    No giver falls below the mean load and no taker passes it, so all these moves can be made at once.
+    """
+    if not live or any(owners.get(feeder) not in live for feeder in sizes):
+        return {}
+    load, moves = _loads(sizes, {feeder: owners[feeder] for feeder in sizes}), dict[str, WorkerId]()
+    mean = load.total() / len(live)
+    for giver in sorted(each for each in live if load[each] - mean > WORTH_MOVING * load[each]):
+        before, given = load.copy(), {}
+        theirs = (each for each in sizes if owners[each] == giver and sizes[each] and each not in resigned)
+        for feeder in sorted(theirs, key=lambda feeder: (-sizes[feeder], feeder)):
+            taker = min(live, key=lambda worker: (load[worker], worker.index, worker.replica))
+            if sizes[feeder] <= min(load[giver] - mean, mean - load[taker]):
+                given[feeder] = taker
+                load.update({giver: -sizes[feeder], taker: sizes[feeder]})
+        if len(given) > 1 and before[giver] - load[giver] > WORTH_MOVING * before[giver]:
+            moves |= given
+        else:
+            load = before
+    return moves
 
 
 def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[WorkerId]:
@@ -109,10 +139,11 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
     return load
 
 
-def deadline_delay_s(sizes: Mapping[str, int], feeder_id: str, upload_window_s: float) -> float:
-    """How much later than the first feeder's this one's uploads are due: at most half a window."""
-    farms_ahead = sum(farms for other, farms in sizes.items() if other < feeder_id)
-    return farms_ahead * min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
+def deadline_delays_s(sizes: Mapping[str, int], upload_window_s: float) -> dict[str, float]:
+    """How much later than the first feeder's each one's uploads are due: at most half a window."""
+    per_farm_s = min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
+    farms_ahead = accumulate((sizes[feeder] for feeder in sorted(sizes)), initial=0)
+    return {feeder: farms * per_farm_s for feeder, farms in zip(sorted(sizes), farms_ahead, strict=False)}
 
 
 def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:

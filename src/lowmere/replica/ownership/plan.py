@@ -23,6 +23,9 @@ MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which
 CALM_S_PER_FARM = 0.002
 RECOVERY_S = 60.0  # more, after one has gone: its relay's farms are still finding others
 OVERLOADED = 3  # times the mean load. Such a worker, as the first to start may be, hands over at once.
+# A worker that took more would load them for so long that it missed its heartbeats, and lost them all.
+MOST_MOVED = 50  # feeders that it takes, or hands over, after one heartbeat
+MOST_LOADING = 300
 
 
 class Holding(NamedTuple):
@@ -32,6 +35,7 @@ class Holding(NamedTuple):
     is_idle: bool = False  # loaded, and between rounds
     has_ended: bool = False
     has_failed: bool = False  # It ended with an error, and the worker has resigned it.
+    is_loading: bool = False
 
 
 class Leave(NamedTuple):
@@ -56,20 +60,22 @@ def decide(
     kept = held.keys() - left
     actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
     owners = {feeder_id: worker for feeder_id, worker in view.owners.items() if feeder_id not in view.vacant}
-    for feeder_id, worker in placement.place(view.sizes, owners, view.live, view.resigned).items():
-        if feeder_id not in kept and worker == me:
-            actions.append(Assign(feeder_id, view.fences.get(feeder_id, 0), me))
+    placed = placement.place(view.sizes, owners, view.live, view.resigned)
+    due = [feeder_id for feeder_id, worker in placed.items() if feeder_id not in kept and worker == me]
+    room = min(MOST_MOVED, MOST_LOADING - sum(held[feeder_id].is_loading for feeder_id in kept))
+    actions += [Assign(feeder_id, view.fences.get(feeder_id, 0), me) for feeder_id in due[: max(room, 0)]]
     farms, ours = sum(view.sizes.values()), sum(view.sizes.get(feeder_id, 0) for feeder_id in kept)
-    may_move = calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms
-    if (
-        kept
-        and may_move
-        and (move := placement.handover(view.sizes, view.owners, view.live, me, view.resigned))
-    ):
-        feeder_id, taker = move
-        if feeder_id in kept and held[feeder_id].is_idle:
-            actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
+    if kept and (calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms):
+        idle = [(each, taker) for each, taker in _moves(me, view) if each in kept and held[each].is_idle]
+        actions += [Assign(feeder_id, held[feeder_id].fence, taker) for feeder_id, taker in idle[:MOST_MOVED]]
     return actions
+
+
+def _moves(me: WorkerId, view: ClusterView) -> Iterable[tuple[str, WorkerId]]:
+    if together := placement.evening_out(view.sizes, view.owners, view.live, view.resigned):
+        return together.items()
+    move = placement.handover(view.sizes, view.owners, view.live, me, view.resigned)
+    return [move] if move else []
 
 
 def store_patience_s(view: ClusterView) -> float:

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import logging
 import zlib
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -50,16 +51,20 @@ from lowmere.store.client import (
 from lowmere.store.copy_notes import COPY_S, until_held
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
+from lowmere.store.notices import keep_watching
 from lowmere.store.votes import has_a_majority, votes_in
 
 log = logging.getLogger(__name__)
 
-LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
+LOOK_S = 0.5  # between looks at all digests and votes, behind the watch that names each new outcome
 QUIET_LOOKS = 60  # in a row with no vote due, after which it reads the store at only one look in SELDOM
 SELDOM = 20
+FEEDERS_A_LOOK = (
+    20  # A look reads every feeder's keys. With more feeders, looks are rarer, up to SELDOM times.
+)
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
-AT_ONCE = 8  # the most feeders that are voted on at one time
+AT_ONCE = 32  # the most feeders that are voted on at one time
 
 
 class SigningRecord(Struct, frozen=True):
@@ -76,6 +81,10 @@ class ComingVote(NamedTuple):
     revision: int
     signers: set[bytes]  # the keys of that majority
     round_s: float  # It is not held for longer.
+
+
+class _Overtaken(Exception):
+    """Another vote was stored first, so ours must be decided again."""
 
 
 class RecordStore(Protocol):
@@ -170,7 +179,7 @@ class Signer:
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
         self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
-        self._polling = asyncio.Lock()
+        self._polling, self._turns = asyncio.Lock(), defaultdict[str, asyncio.Lock](asyncio.Lock)  # by feeder
         self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, list, digest's and vote's revision
         self._deadline_s = DEADLINE_S
         self._wakeup = asyncio.Event()
@@ -180,7 +189,7 @@ class Signer:
     async def run(self) -> NoReturn:
         """Vote on each new outcome, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch())
+            tasks.create_task(self._watch(tasks))
             while True:
                 is_done = self._may_rest() or await self._look()
                 self._quiet_looks *= is_done
@@ -193,16 +202,33 @@ class Signer:
         """Whether this look can be left out. The watch reports new outcomes, and lists are on our disk."""
         self._quiet_looks = 0 if self._wakeup.is_set() else self._quiet_looks + 1
         self._wakeup.clear()
-        if self._quiet_looks <= QUIET_LOOKS or self._quiet_looks % SELDOM == 0:
+        every = min(1 + len(self._settled) // FEEDERS_A_LOOK, SELDOM)
+        if (
+            self._quiet_looks <= 1
+            or self._quiet_looks % (every if self._quiet_looks <= QUIET_LOOKS else SELDOM) == 0
+        ):
             return False
         return self._looked_under == (self._recovery_epoch(), self._credentials().replicas.number)
 
-    async def _watch(self) -> NoReturn:
-        while True:
-            with contextlib.suppress(StoreUnavailable):
-                await self._client.watch(under(layout.DIGESTS), self._wakeup.set)
-            self._quiet_looks = 0
-            await asyncio.sleep(LOOK_S)
+    async def _watch(self, tasks: asyncio.TaskGroup) -> NoReturn:
+        """Votes on each feeder that the watch names. Whatever that leaves undone brings on a look."""
+        named: set[str] = set()  # whose votes have yet to begin
+
+        async def vote(feeder_id: str) -> None:
+            async with self._turns[feeder_id]:
+                named.remove(feeder_id)
+                self._settled.pop(feeder_id, None)
+                if not await self._try_to_vote(feeder_id) or feeder_id not in self._settled:
+                    self._wakeup.set()
+
+        def on_events(digests: list[Item]) -> None:
+            for feeder_id in sorted({layout.feeder_of(each.key) for each in digests} - named):
+                named.add(feeder_id)
+                tasks.create_task(vote(feeder_id))
+            if not digests:
+                self._wakeup.set()
+
+        await keep_watching(self._client, under(layout.DIGESTS), on_events)
 
     async def _look(self) -> bool:
         """Votes wherever that is due, and returns whether the store answered."""
@@ -218,21 +244,27 @@ class Signer:
             written = revisions.get(keys.digest), revisions.get(keys.vote(own.public_key))
             if self._settled.get(feeder_id) != (recovery_epoch, own.replicas.number, *written):
                 due.append(feeder_id)
+        due = [each for each in due if not self._turns[each].locked()]  # The rest are being voted on.
         self._quiet_looks *= not due
         self._looked_under = recovery_epoch, own.replicas.number
-        return all(await asyncio.gather(*map(self._try_to_vote, due)))
+        return all(await asyncio.gather(*map(self._vote_in_turn, due)))
+
+    async def _vote_in_turn(self, feeder_id: str) -> bool:
+        async with self._turns[feeder_id]:
+            return await self._try_to_vote(feeder_id)
 
     async def _try_to_vote(self, feeder_id: str) -> bool:
         try:
             copied = b""
             while True:
-                async with self._vote_slots:
-                    if not (coming := await self._vote(feeder_id, copied)):
-                        break
-                # It holds no slot meanwhile, so one write of each copy serves every feeder.
-                if not await self._may_publish(coming):
-                    return False
-                copied = coming.signature
+                with contextlib.suppress(_Overtaken):
+                    async with self._vote_slots:
+                        if not (coming := await self._vote(feeder_id, copied)):
+                            break
+                    # It holds no slot meanwhile, so one write of each copy serves every feeder.
+                    if not await self._may_publish(coming):
+                        return False
+                    copied = coming.signature
         except StoreUnavailable:
             return False
         except (Malformed, OSError) as error:
@@ -301,8 +333,7 @@ class Signer:
             writes = Put(key, coming.value), Delete(coming.key)
             result = await self._client.txn(conditions, writes, (), self._deadline_s)
             if not result.succeeded:
-                self._wakeup.set()
-                return None
+                raise _Overtaken
             revision = result.revision
             if vote.refusal not in ("", NOTHING_TO_SIGN):
                 message = "not signing the last outcome of feeder %s: %s"

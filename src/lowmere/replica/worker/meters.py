@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -57,9 +58,15 @@ class MeterServer:
         self._view: ClusterView | None = None
         self._standbys: dict[str, dict[str, placement.WorkerId]] = {}  # by the replica that would fail
         self._admitted: set[_Meter] = set()
-        # For each feeder whose meters have come here: the store's notice before they were read, and them.
+        # For each feeder whose meters have come here: its count of changes when they were read, and them.
         self._known: dict[str, tuple[int, Meters]] = {}
+        self._changes = Counter[str | None]()  # by feeder; None is all of them
         self._has_news = asyncio.Event()
+
+    def notice(self, feeder_ids: Collection[str] | None) -> None:
+        """Note that the operator has changed these feeders; None is all of them."""
+        self._changes.update([None] if feeder_ids is None else feeder_ids)
+        self._has_news.set()
 
     def follow(self, view: ClusterView | None) -> None:
         """Take the worker's latest view, after it has taken and left feeders. None means no quorum."""
@@ -159,10 +166,10 @@ class MeterServer:
         return meters.refusal(connection.site_id, key)
 
     async def _meters_of(self, feeder_id: str, *, read_again: bool = False) -> Meters:
-        """The feeder's meters, as they were at the worker's last heartbeat or later."""
+        """The feeder's meters, as of the last change that the worker has heard of, or later."""
         if not self._view:
             raise StoreUnavailable("this worker has no quorum")
-        notice, known = self._view.notice, self._known.get(feeder_id)
+        notice, known = self._changes[None] + self._changes[feeder_id], self._known.get(feeder_id)
         if known and known[0] == notice and not read_again:
             return known[1]
         meters = await read_meters(self._client, feeder_id)

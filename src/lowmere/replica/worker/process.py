@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 
@@ -22,13 +23,13 @@ from lowmere.replica.owner.round_driver import FaultHook
 from lowmere.replica.owner.status_records.live_draw import record_draws
 from lowmere.replica.owner.status_records.progress import record_progress
 from lowmere.replica.ownership import placement
+from lowmere.replica.ownership.assignment import assign
 from lowmere.replica.ownership.clock_guard import ClockGuard
 from lowmere.replica.ownership.clock_judge import AFRESH_BEATS, ClockJudge
 from lowmere.replica.ownership.heartbeat import (
     DEAD_AFTER_BEATS,
     ClusterView,
     HeartbeatSender,
-    assign,
     forget_former_workers,
 )
 from lowmere.replica.ownership.placement import WorkerId
@@ -44,6 +45,7 @@ from lowmere.replica.ownership.plan import (
 )
 from lowmere.replica.ownership.reach import Stray
 from lowmere.replica.signer.signing import read_credentials, with_newest_list
+from lowmere.replica.worker.clock_watch import ClockWatch
 from lowmere.replica.worker.meters import MeterServer
 from lowmere.replica.worker.reception import (
     CertificateDesk,
@@ -56,10 +58,12 @@ from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.replica.worker.resignations import Resignations
 from lowmere.replica.worker.witness_check import WitnessCheck
 from lowmere.runtime.clock import Clock
+from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, exchange_replica_list, found
-from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.client import Client, Item, StoreUnavailable, under
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Fenced
+from lowmere.store.notices import Notices, keep_watching
 from lowmere.store.recovery_marker import mark_recovery
 from lowmere.store.upgrade import mark_upgraded
 
@@ -91,6 +95,7 @@ class Worker:
         self._client = Client(config.member.local_client_url, config.member.tls.client(), None, self._kept)
         self._heartbeats = HeartbeatSender(self._client, self._id)
         self._fences = FenceReader(self._client)
+        self._notices, self._is_stopping = Notices(self._take_changes), False
         self._deals = DealWindow()
         self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
@@ -104,8 +109,9 @@ class Worker:
         self._news = asyncio.Event()
         self._meters = MeterServer(config, self._client, clock, self._owner_of)
         self._clock_judge = ClockJudge(self._id.replica, read_clocks(clock))
+        self._clock_watch = ClockWatch(self._is_clock_disputed)
         self._resignations = Resignations(clock)
-        self._lost, self._has_lost_a_worker = LostWorkers(self._id), asyncio.Event()
+        self._lost, self._is_urgent = LostWorkers(self._id), asyncio.Event()
         self._hastened_turn = -DEAD_AFTER_BEATS
         self._registered = RegisteredKeys()
         connect = connect or relay_connector(config, index, self._kept)
@@ -120,6 +126,9 @@ class Worker:
                 tasks.create_task(self.relays.run())
                 tasks.create_task(self._meters.run())
                 tasks.create_task(self._witness_check.run())
+                tasks.create_task(self._clock_watch.run())
+                tasks.create_task(self._notices.watch(self._client))
+                tasks.create_task(keep_watching(self._client, under(layout.VOTES), self._take_votes))
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
                 while True:
@@ -127,6 +136,18 @@ class Worker:
                     await self._until_next_turn()
         finally:
             await self._client.close()
+
+    async def hand_over_all(self) -> None:
+        """Ask the other replicas to take every feeder, and serve each until they have. Keep `run` going.
+
+        It returns at once if none can, for want of a worker or a quorum.
+        """
+        self._is_stopping = True
+        self._is_urgent.set()
+        while self._ownerships and self._view and not self._has_missed_a_beat:
+            if all(each.replica == self._id.replica for each in self._view.live):
+                return
+            await self._news.wait()
 
     def owners(self) -> list[Owner]:
         """Its ownership of each feeder that it has taken and not left."""
@@ -139,14 +160,14 @@ class Worker:
             return
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._timings.beat_s):
-                await self._has_lost_a_worker.wait()
+                await self._is_urgent.wait()
                 await asyncio.sleep(GATHER_S)
                 self._hastened_turn = self._turns
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
         """Send one heartbeat, and act on the state of the cluster that comes back with it."""
         asked_s, self._turns = _now_s(), self._turns + 1
-        has_given_up = self._view is None and self._view_turn > 0
+        has_given_up = self._is_stopping or (self._view is None and self._view_turn > 0)
         try:
             deadline_s = self._pace.heartbeat_s(self._timings.beat_s, has_quorum=bool(self._view))
             news = self._resignations.standing, self._resignations.take_strays()
@@ -166,19 +187,17 @@ class Worker:
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Bootstrap))
                 return
             await self._follow_list(view)
-            if self._view and view.notice != self._view.notice:
-                for owner in self.owners():
-                    owner.notice()
-            self._has_lost_a_worker.clear()
+            self._notices.take_read(self._heartbeats.notices)
+            self._is_urgent.clear()
             view = self._lost.leave_out(view)
             self._view, self._timings = view, view.timings
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
-            for owner in self.owners():
-                _inform(owner, view, self._own.replicas)
+            _inform(self.owners(), view, self._own.replicas)
             verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
+            self._clock_watch.look()
             self._resignations.review(view, self.owners())
             await self._take_and_leave(view, tasks)
             await forget_former_workers(self._client, view, self._id.replica, self._config.workers)
@@ -188,8 +207,7 @@ class Worker:
             if self._view and _now_s() - self._view_got_s > store_patience_s(self._view):
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
                 self._view = None
-                for feeder_id in list(self._ownerships):
-                    self._leave(feeder_id)
+                self._leave(list(self._ownerships))
         finally:
             self._has_missed_a_beat = self._view_turn < self._turns
             self._claim()
@@ -206,31 +224,39 @@ class Worker:
         if (newest := with_newest_list(self._own, self._kept)) is not self._own:
             self._own, self._list_revision = newest, -1
             log.info("now going by replica list %d", self._own.replicas.number)
-            for feeder_id in list(self._ownerships):
-                self._leave(feeder_id)
+            self._leave(list(self._ownerships))
 
     async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
         held = {feeder_id: _holding(*ownership) for feeder_id, ownership in self._ownerships.items()}
+        if self._is_stopping:
+            self._leave([each for each in held if view.fences.get(each) != held[each].fence])
+            return
         actions = decide(self._id, view, held, self._calm.observe(_now_s(), view.live))
-        for action in actions:
-            if isinstance(action, Leave):
-                self._leave(action.feeder_id)
+        self._leave([each.feeder_id for each in actions if isinstance(each, Leave)])
         # Read after the heartbeat, so it is that of the store that answered. It takes a clock that is sound.
         if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
             if not view.clocks_are_split:
                 await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
                 self._marked_epoch = recovery_epoch
             return
-        for action in actions:
-            if isinstance(action, Assign) and action.worker == self._id:
-                await self._take(action, view, tasks)
-            elif isinstance(action, Assign):
-                await self._hand_over(action)
+        moves = [each for each in actions if isinstance(each, Assign) and self._may_move(each)]
+        fences = await assign(self._client, moves, self._pace.write_s)
+        if len(fences) < len(moves):
+            self._heartbeats.forget_owners()
+        made = [each for each in moves if each.feeder_id in fences]
+        given = [each for each in made if each.worker != self._id]
+        for feeder_id, _, taker in given:
+            log.info("handing feeder %s to %s", feeder_id, taker.address, extra={"feeder": feeder_id})
+        self._leave([each.feeder_id for each in given])
+        taken = [each.feeder_id for each in made if each.worker == self._id]
+        _inform([self._take(each, fences[each], view, tasks) for each in taken], view, self._own.replicas)
 
-    async def _take(self, action: Assign, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
-        feeder_id = action.feeder_id
-        if not (fence := await assign(self._client, *action, self._pace.write_s)):
-            return
+    def _may_move(self, action: Assign) -> bool:
+        """A round may have opened since the decision to hand its feeder over."""
+        owner = self._owner_of(action.feeder_id)
+        return action.worker == self._id or bool(owner and owner.machine and owner.machine.idle)
+
+    def _take(self, feeder_id: str, fence: int, view: ClusterView, tasks: asyncio.TaskGroup) -> Owner:
         log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
         owner = Owner(
             feeder_id,
@@ -240,7 +266,9 @@ class Worker:
             self._clock,
             self._fault_hook,
             compare_clocks=self._compare_clocks,
-            guard=ClockGuard(self._clock_judge.jumps, self._is_clock_disputed),
+            guard=ClockGuard(
+                self._clock_judge.jumps, self._is_clock_disputed, self._clock_watch.until_in_doubt
+            ),
             fences=self._fences,
             deals=self._deals,
             tell_meters=partial(self._meters.tell, feeder_id),
@@ -248,7 +276,16 @@ class Worker:
         )
         running = self._resignations.run_owner(owner, view.settings)
         self._ownerships[feeder_id] = owner, tasks.create_task(running)
-        _inform(owner, view, self._own.replicas)
+        return owner
+
+    def _take_changes(self, feeder_ids: Collection[str] | None) -> None:
+        self._meters.notice(feeder_ids)
+        for owner in self.owners() if feeder_ids is None else filter(None, map(self._owner_of, feeder_ids)):
+            owner.notice()
+
+    def _take_votes(self, votes: list[Item]) -> None:
+        for owner in filter(None, (self._owner_of(layout.feeder_voted_on(each.key)) for each in votes)):
+            owner.notice_votes()
 
     def _is_clock_disputed(self) -> bool:
         return self._clock_judge.is_disputed(read_clocks(self._clock))
@@ -260,16 +297,11 @@ class Worker:
             while self._view_turn == seen:
                 await self._news.wait()
 
-    async def _hand_over(self, action: Assign) -> None:
-        owner = self._owner_of(action.feeder_id)
-        if owner and owner.machine and owner.machine.idle:  # A round may have opened since the decision.
-            log.info("handing feeder %s to %s", action.feeder_id, action.worker.address, extra=owner.fields)
-            await assign(self._client, *action, self._pace.write_s)
-            self._leave(action.feeder_id)
-
-    def _leave(self, feeder_id: str) -> None:
-        self._ownerships.pop(feeder_id)[1].cancel()
-        self._claim()
+    def _leave(self, feeder_ids: Collection[str]) -> None:
+        for feeder_id in feeder_ids:
+            self._ownerships.pop(feeder_id)[1].cancel()
+        if feeder_ids:
+            self._claim()
 
     def _owner_of(self, feeder_id: str) -> Owner | None:
         return self._ownerships[feeder_id][0] if feeder_id in self._ownerships else None
@@ -295,7 +327,7 @@ class Worker:
         match notice:
             case wire.Lost():
                 if self._lost.report(self.relays.lost_by_relay(), self._own.replicas.majority):
-                    self._has_lost_a_worker.set()
+                    self._is_urgent.set()
             case wire.SentAway(site_id, fingerprint):
                 self._resignations.sent_away(Stray(site_id, fingerprint))
             case wire.Misbehaved(site_id, what):
@@ -370,17 +402,20 @@ def _now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
-def _inform(owner: Owner, view: ClusterView, listed: ReplicaList) -> None:
+def _inform(owners: Collection[Owner], view: ClusterView, listed: ReplicaList) -> None:
+    if not owners:
+        return
     timings, names = view.timings, {replica.name for replica in listed.replicas}
-    workers = (each for each in view.missed if each.replica in names)  # A removed one's heartbeats stay.
-    owner.is_upgraded = view.is_upgraded
-    owner.announce(Welcome(owner.fence, timings.patience_s, placement.addresses(workers)))
-    clock = owner.clock_check
-    owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
-    if machine := owner.machine:
-        machine.deadline_delay_s = placement.deadline_delay_s(
-            view.sizes, owner.feeder_id, timings.upload_window_s
-        )
+    # A removed replica's heartbeats stay.
+    addresses = placement.addresses(each for each in view.missed if each.replica in names)
+    delays_s = placement.deadline_delays_s(view.sizes, timings.upload_window_s)
+    for owner in owners:
+        owner.is_upgraded = view.is_upgraded
+        owner.announce(Welcome(owner.fence, timings.patience_s, addresses))
+        clock = owner.clock_check
+        owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
+        if machine := owner.machine:
+            machine.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
 
 
 def _most_waiting(view: ClusterView) -> int:
@@ -390,4 +425,6 @@ def _most_waiting(view: ClusterView) -> int:
 
 def _holding(owner: Owner, task: asyncio.Task[bool]) -> Holding:
     is_idle = bool(owner.machine and owner.machine.idle)
-    return Holding(owner.fence, is_idle, has_ended=task.done(), has_failed=task.done() and task.result())
+    return Holding(
+        owner.fence, is_idle, task.done(), task.done() and task.result(), not owner.loaded.is_set()
+    )

@@ -65,7 +65,7 @@ class ReportRecorder:
         self._reports: dict[str, Report] | None = None
         self._stored: dict[str, Report] | None = None  # None while that is in doubt
         self._revisions: tuple[int, int] | None = None  # of the register, when all was last stored
-        self._writer, self._written_s = OrderedWriter(client), -math.inf
+        self._writer, self._written_s = OrderedWriter(client, owner.fence), -math.inf
 
     async def record(self) -> None:
         """Store the reports if they have changed, at most every WRITE_EVERY_S."""

@@ -1,17 +1,20 @@
-"""A feeder's measured draw: its owner writes it to the store each second, and `monitoring.draw` shows it.
+"""A feeder's measured draw: its owner stores it once a tick, and `monitoring.draw` shows it.
 
-It is the higher meter's, or else the farms' live sum. No round or signal waits for these records.
+It is the higher meter's, or else the farms' live sum. A new finding or alarm is stored within a second.
+No round or signal waits for these records.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 from lowmere.alarms import Alarm
 from lowmere.core.formats.draw_record import encode_as_format_4
+from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import encode
@@ -25,7 +28,8 @@ from lowmere.store.ordered_writes import OrderedWriter
 
 log = logging.getLogger(__name__)
 
-EVERY_S = 1.0
+EVERY_S = 1.0  # between looks for what is new
+LONGEST_S = TICK_S + 2 * EVERY_S  # between records, if no signal is sent
 
 
 async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterable[Owner]]) -> None:
@@ -37,53 +41,70 @@ async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterab
             async with asyncio.timeout(EVERY_S):
                 await clock.sleep_until(clock.now_s() + TICK_S)
         try:
-            await recorder.record(list(owners()))
+            await recorder.record(list(owners()), only_news=True)
         except StoreUnavailable:
             pass
         except Exception:  # Rounds matter more.
             log.exception("can't record the feeders' real draw")
 
 
-class _Inherited(NamedTuple):
-    """The alarms that an owner has taken over from the last one's record."""
+@dataclass
+class _Recording:
+    """What has been stored for one owner."""
 
-    since_s: float
-    alarms: tuple[Alarm, ...]
+    writer: OrderedWriter
+    since_s: float  # uptime, when it took over the last owner's record
+    alarms: tuple[Alarm, ...]  # of that record
+    kept: Draws = field(default_factory=dict)  # for the month's proof
+    stored_s: tuple[float, float] = -math.inf, -math.inf  # by the wall clock, and by the feeder's
+    inputs: object = None  # the owner's signal and outlook then
+    findings: bytes = b""
 
 
 class DrawRecorder:
-    """Writes a worker's feeders in one transaction, after taking over the last owners' records."""
+    """Stores a worker's feeders' records, after taking over the last owners'."""
 
     def __init__(self, client: Client, clock: Clock) -> None:
-        self._client, self._clock, self._writer = client, clock, OrderedWriter(client)
-        self._inherited: dict[Owner, _Inherited] = {}
-        self._kept: dict[Owner, Draws] = {}  # what was last stored for the month's proof
+        self._client, self._clock = client, clock
+        self._recordings: dict[Owner, _Recording] = {}
 
-    async def record(self, owners: list[Owner]) -> None:
-        """Store the present state of each of these owners' feeders."""
-        self._inherited = {owner: each for owner, each in self._inherited.items() if owner in owners}
-        for owner in owners:
-            if owner.machine and owner not in self._inherited:
-                await self._inherit(owner)
-        records = {owner: self._record_of(owner) for owner in self._inherited}
-        writes = {
-            owner: Put(
-                FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(each)
-            )
-            for owner, each in records.items()
-            if each
-        }
-        if not writes:
+    async def record(self, owners: list[Owner], *, only_news: bool = False) -> None:
+        """Store the present state of these owners' feeders: all, or those that have something new."""
+        self._recordings = {owner: self._recordings[owner] for owner in owners if owner in self._recordings}
+        # With no farm and no meter, nothing can be found between ticks.
+        looks = (
+            self._record(owner, is_due)
+            for owner in owners
+            if (is_due := not only_news or self._is_due(owner)) or owner.connections or owner.has_meters
+        )
+        for failure in filter(None, await asyncio.gather(*looks, return_exceptions=True)):
+            raise failure
+
+    def _is_due(self, owner: Owner) -> bool:
+        """An earlier release takes a record that is 5 s old for a stale one."""
+        if not owner.is_upgraded or not (recording := self._recordings.get(owner)):
+            return True
+        ages_s = time.time() - recording.stored_s[0], self._clock.now_s() - recording.stored_s[1]
+        return _inputs_of(owner) != recording.inputs or not all(0 <= each < LONGEST_S for each in ages_s)
+
+    async def _record(self, owner: Owner, is_due: bool) -> None:
+        if owner.machine and owner not in self._recordings:
+            await self._inherit(owner)
+        if not (machine := owner.machine):
             return
-        # If one feeder has been lost, nothing is written. The worker drops it within a heartbeat.
-        fences = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence) for owner in writes]
-        await self._writer.txn(fences, list(writes.values()))
-        self._kept = {owner: each for owner, each in self._kept.items() if owner in writes}
-        for owner, record in records.items():
-            if record:
-                await self._keep(owner, record, record.now_s)
+        now_s, recording, inputs = self._clock.now_s(), self._recordings[owner], _inputs_of(owner)
+        alarms = recording.alarms if self._clock.uptime_s() < recording.since_s + RELEARN_S else ()
+        record = DrawRecord(
+            owner.fence, machine.round, time.time(), now_s, owner.feedback.handover(now_s), alarms
+        )
+        if (findings := _findings_in(record)) == recording.findings and not is_due:
+            return
+        put = Put(FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(record))
+        await recording.writer.txn(_fence_of(owner), [put])
+        recording.stored_s, recording.inputs, recording.findings = (record.wall_s, now_s), inputs, findings
+        await self._keep(owner, recording, record, now_s)
 
-    async def _keep(self, owner: Owner, record: DrawRecord, now_s: float) -> None:
+    async def _keep(self, owner: Owner, recording: _Recording, record: DrawRecord, now_s: float) -> None:
         """Add the record's intervals that have ended to those that are kept for the month's proof."""
         ended = {
             (interval, name): RecordedDraw.of(each, record.loop.status.source == "meters")
@@ -91,22 +112,34 @@ class DrawRecorder:
             for interval, each in intervals.items()
             if (interval + 1) * INTERVAL_S <= now_s
         }
-        if ended != self._kept.get(owner):
-            fence = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence)]
-            await add_draws(self._client, owner.feeder_id, ended, fence)
-            self._kept[owner] = ended
+        if ended != recording.kept:
+            await add_draws(self._client, owner.feeder_id, ended, _fence_of(owner))
+            recording.kept = ended
 
     async def _inherit(self, owner: Owner) -> None:
         record = await read_record(self._client, FeederKeys(owner.feeder_id).live, DrawRecord)
+        writer = OrderedWriter(self._client, owner.fence)
+        recording = _Recording(writer, self._clock.uptime_s(), record.alarms if record else ())
         if record:
-            await self._keep(owner, record, self._clock.now_s())
-        self._inherited[owner] = _Inherited(self._clock.uptime_s(), record.alarms if record else ())
+            await self._keep(owner, recording, record, self._clock.now_s())
+        self._recordings[owner] = recording
 
-    def _record_of(self, owner: Owner) -> DrawRecord | None:
-        if not (machine := owner.machine):
-            return None
-        now_s, inherited = self._clock.now_s(), self._inherited[owner]
-        alarms = inherited.alarms if self._clock.uptime_s() < inherited.since_s + RELEARN_S else ()
-        return DrawRecord(
-            owner.fence, machine.round, time.time(), now_s, owner.feedback.handover(now_s), alarms
-        )
+
+def _fence_of(owner: Owner) -> list[RevisionIs]:
+    return [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence)]
+
+
+def _inputs_of(owner: Owner) -> object:
+    return owner.signals and owner.signals.last, owner.machine and owner.machine.outlook
+
+
+def _findings_in(record: DrawRecord) -> bytes:
+    """All that must be stored without waiting for a tick. The figures in an alarm's text can wait."""
+    state, status = record.loop.state, record.loop.status
+    kinds = [each.kind for each in (*record.alarms, *status.notices)]
+    caps = [
+        (each.cap_kw, each.verdict, each.last_verdict, bool(overload_alarm(each)), bool(each.held_back_kw))
+        for each in status.constraints
+    ]
+    shown = kinds, caps, status.meters, status.why_no_signal, status.is_doubted, status.response_s
+    return encode((shown, record.now_s // INTERVAL_S, state.sums, state.meters.suspects, state.dispute))

@@ -17,7 +17,7 @@ from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.status_records.counts import RoundProgress, RoundStep
 from lowmere.replica.owner.status_records.farm_reports import ReportRecorder
-from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
+from lowmere.store.client import Client, Delete, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
 
@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 EVERY_S = 1.0  # between looks. Only what has changed is written.
 REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
+AT_ONCE = 32  # feeders, whose writes then share a request
 
 _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
     Phase.COLLECTING: "collecting",
@@ -66,19 +67,23 @@ class ClockNote(Struct, frozen=True):
 
 
 async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
-    """Record a worker's feeders until cancelled: one write at a time, so as not to crowd out a round's."""
+    """Record a worker's feeders until cancelled: a few at a time, so as not to crowd out a round's writes."""
     recorders: dict[Owner, ProgressRecorder] = {}
+
+    async def record(owner: Owner) -> None:
+        try:
+            await recorders[owner].record()
+        except StoreUnavailable:
+            pass
+        except Exception:  # Rounds matter more.
+            log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
+
     while True:
         await asyncio.sleep(EVERY_S)
         recorders = {owner: recorders.get(owner) or ProgressRecorder(client, owner) for owner in owners()}
-        for owner, recorder in recorders.items():
-            await asyncio.sleep(0)  # Farms' messages go first.
-            try:
-                await recorder.record()
-            except StoreUnavailable:
-                pass
-            except Exception:  # Rounds matter more.
-                log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
+        due = list(recorders)
+        for first in range(0, len(due), AT_ONCE):  # Farms' messages get through in between.
+            await asyncio.gather(*map(record, due[first : first + AT_ONCE]))
 
 
 class ProgressRecorder:
@@ -88,7 +93,7 @@ class ProgressRecorder:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
         self._written: dict[str, Struct] = {}
-        self._writer = OrderedWriter(client)
+        self._writer = OrderedWriter(client, owner.fence)
         self._reports = ReportRecorder(client, owner)
         self._rested_state: tuple[int, str, int, bool | None] | None = None
         self._rested_until_s = 0.0
@@ -128,7 +133,8 @@ class ProgressRecorder:
         puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
         if puts:
             self._written = {}  # A write that times out may or may not be stored.
-            await self._writer.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
+            dispute = Put(keys.disputed_clock, b"") if is_upheld is False else Delete(keys.disputed_clock)
+            await self._writer.txn([RevisionIs(keys.owner, self._owner.fence)], [*puts, dispute])
             self._written = records
         elif machine.idle:
             self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
