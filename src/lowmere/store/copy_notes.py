@@ -13,6 +13,7 @@ from msgspec import Struct
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
+from lowmere.store.notices import keep_watching
 
 CHANGE_S = 5.0  # The change is in force meanwhile.
 LOOK_S = 0.25  # between reads of the notes, should the watch on them fail
@@ -68,15 +69,28 @@ async def until_held(client: Client, revision: int, signers: Collection[str], ow
         await _until(client, is_held)
 
 
+class _NoteWatch:
+    """One watch on the notes, for all who wait on one client. Their reads then share a request too."""
+
+    def __init__(self, client: Client) -> None:
+        self.waiters: set[asyncio.Event] = set()
+        self.task = asyncio.create_task(keep_watching(client, under(layout.COPIES), self._wake))
+
+    def _wake(self, notes: list[Item]) -> None:
+        for each in self.waiters:
+            each.set()
+
+
+_watches: dict[Client, _NoteWatch] = {}  # while anyone waits
+
+
 async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> None:
     """Reads the notes whenever one is written, until they are enough."""
     has_news = asyncio.Event()
-
-    async def watch() -> None:
-        with contextlib.suppress(StoreUnavailable):
-            await client.watch_events(under(layout.COPIES), 0, lambda *_: has_news.set())
-
-    watching = asyncio.create_task(watch())
+    if watch := _watches.get(client):
+        has_news.set()  # One may have been written since the caller's read.
+    watch = _watches[client] = watch or _NoteWatch(client)
+    watch.waiters.add(has_news)
     try:
         while True:
             with contextlib.suppress(TimeoutError):
@@ -86,4 +100,6 @@ async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool
             if is_enough(fresh_notes(*await client.read(under(layout.COPIES)))):
                 return
     finally:
-        watching.cancel()
+        watch.waiters.remove(has_news)
+        if not watch.waiters:
+            _watches.pop(client).task.cancel()

@@ -179,7 +179,7 @@ class Signer:
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
         self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
-        self._polling, self._turns = asyncio.Lock(), defaultdict[str, asyncio.Lock](asyncio.Lock)  # by feeder
+        self._turns = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by feeder
         self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, list, digest's and vote's revision
         self._deadline_s = DEADLINE_S
         self._wakeup = asyncio.Event()
@@ -279,7 +279,7 @@ class Signer:
         names = {each.signing_key: each.name for each in own.replicas.replicas}
         majority = {names[key] for key in names.keys() & coming.signers}
         try:
-            async with asyncio.timeout(min(COPY_S, coming.round_s)), self._polling:
+            async with asyncio.timeout(min(COPY_S, coming.round_s)):
                 await until_held(self._client, coming.revision, majority, names.get(own.public_key, ""))
         except TimeoutError:
             return len(names) > 1
