@@ -25,7 +25,7 @@ from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.replica.api.caps import fall_back_until_checked, last_cap_ends_s
-from lowmere.replica.api.feeders import find_home, home_of, put_roster, read_sizes, register_of
+from lowmere.replica.api.feeders import home_of, put_roster, read_sizes, register_of
 from lowmere.replica.api.routes import (
     Conflict,
     Done,
@@ -181,7 +181,7 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
     event = AuditEvent(what, AuditKind.FARM_ADDED, f"{body.feeder_id}/{body.site_id}")
     sizes = await read_sizes(call)  # This is what keeps an id to one feeder.
-    if home := await find_home(call.client, body.site_id):
+    if home := await call.homes.find(call.client, body.site_id):
         raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
     register = await register_of(call, body.feeder_id)
     after = _with(register, body.site(), NEW)

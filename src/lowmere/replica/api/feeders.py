@@ -40,18 +40,10 @@ async def register_of(call: RequestContext, feeder_id: str) -> Register:
 
 async def home_of(call: RequestContext, site_id: str) -> Register:
     """The register of a farm's feeder. Raises NotFound."""
-    if not (register := await find_home(call.client, site_id)):
+    if not (register := await call.homes.find(call.client, site_id)):
         raise NotFound(f"there is no farm {site_id}")
     call.conditions.extend(register.unchanged())
     return register
-
-
-async def find_home(client: Client, site_id: str) -> Register | None:
-    """The register of a farm's feeder, if any has the farm. No commit depends on this read."""
-    for feeder_id in await named_feeders(client, None):
-        if (register := await read_register(client, feeder_id)) and site_id in register.sites:
-            return register
-    return None
 
 
 def put_roster(feeder: Feeder) -> Put:

@@ -16,6 +16,7 @@ from lowmere.core.grid.plausibility import Doubt
 from lowmere.errors import UserError
 from lowmere.replica.api import turns
 from lowmere.replica.api.caller import Caller
+from lowmere.replica.api.homes import Homes
 from lowmere.replica.api.login import name_among
 from lowmere.replica.config import ReplicaConfig
 from lowmere.runtime.clock import Clock
@@ -143,6 +144,7 @@ class RequestContext(Transaction):
 
     request: web.Request
     caller: Caller | None = None  # if the route needs an operator
+    homes: Homes = field(default_factory=Homes)  # which the API's requests share
 
     async def with_login(self) -> list[Condition]:
         """The conditions, and that the caller is still an operator. Call it after every other read.

@@ -35,6 +35,7 @@ from lowmere.replica.api import (
 )
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
+from lowmere.replica.api.homes import Homes
 from lowmere.replica.api.login import CONFIG, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
@@ -103,7 +104,7 @@ class Api:
         self._logins = Logins(self._client, self._monitor, Path(config.member.data_dir) / "operators")
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
         self._copy = OutsideCopy(config, self._client, clock) if config.outside_copy else None
-        self._gate_open = asyncio.Event()
+        self._gate_open, self._homes = asyncio.Event(), Homes()
 
     async def run(self, *chores: Chore) -> None:
         """Serve until cancelled, and do the chores meanwhile."""
@@ -197,7 +198,7 @@ class Api:
         operator = caller if route.role == "operator" else None
         try:
             answer = await route.answer(
-                RequestContext(who, store.client, self._config, self._clock, request, operator)
+                RequestContext(who, store.client, self._config, self._clock, request, operator, self._homes)
             )
         except web.HTTPPreconditionFailed:
             await turns.take(self._client, who, request)
