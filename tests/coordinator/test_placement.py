@@ -72,5 +72,13 @@ def test_farms_first_connections_are_spread_over_every_worker(tmp_path: Path) ->
 
 def test_feeders_deadlines_follow_each_other_by_size_within_half_an_upload_window():
     sizes = {"a": 300_000, "b": 100_000, "c": 200_000}
-    assert list(map(round, deadline_delays_s(sizes, 60).values())) == [0, 15, 20]
-    assert deadline_delays_s({"a": 900, "b": 900}, 60)["b"] < 0.3
+    assert list(map(round, deadline_delays_s(sizes, 60, 3600).values())) == [0, 15, 20]
+    assert deadline_delays_s({"a": 900, "b": 900}, 60, 3600)["b"] < 0.3
+
+
+def test_many_small_feeders_deadlines_are_spread_over_at_most_a_sixth_of_a_round_and_a_few_are_not():
+    def last_s(feeders, round_s):
+        return max(deadline_delays_s({str(number): 10 for number in range(feeders)}, 60, round_s).values())
+
+    assert last_s(10, 3600) < 0.1 and last_s(1000, 3600) == 198
+    assert 590 < last_s(10_000, 3600) <= 600 and last_s(1000, 600) <= 100

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
-from itertools import accumulate
 from types import MappingProxyType
 
 from msgspec import Struct
@@ -10,6 +9,8 @@ from msgspec import Struct
 # A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
 SPREAD_S_PER_FARM = 0.0003  # so that 100,000 farms send their shares over 30 s, and not all at once
+# Each outcome costs the replicas about a third of a CPU-second, however few farms its feeder has.
+GROUP_FEEDERS, SPREAD_S_PER_GROUP = 10, 2.0
 
 
 class WorkerId(Struct, frozen=True, order=True):
@@ -139,11 +140,18 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
     return load
 
 
-def deadline_delays_s(sizes: Mapping[str, int], upload_window_s: float) -> dict[str, float]:
-    """How much later than the first feeder's each one's uploads are due: at most half a window."""
+def deadline_delays_s(sizes: Mapping[str, int], upload_window_s: float, round_s: float) -> dict[str, float]:
+    """How much later than the first feeder's each one's uploads are due.
+
+    Farms ahead of it delay it by at most half a window, and groups of feeders by at most a sixth of a round.
+    """
     per_farm_s = min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
-    farms_ahead = accumulate((sizes[feeder] for feeder in sorted(sizes)), initial=0)
-    return {feeder: farms * per_farm_s for feeder, farms in zip(sorted(sizes), farms_ahead, strict=False)}
+    per_group_s = min(SPREAD_S_PER_GROUP, round_s / 6 / max(len(sizes) // GROUP_FEEDERS, 1))
+    delays_s, farms_ahead = {}, 0
+    for ahead, feeder in enumerate(sorted(sizes)):
+        delays_s[feeder] = max(farms_ahead * per_farm_s, ahead // GROUP_FEEDERS * per_group_s)
+        farms_ahead += sizes[feeder]
+    return delays_s
 
 
 def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:

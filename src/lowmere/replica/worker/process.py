@@ -408,7 +408,7 @@ def _inform(owners: Collection[Owner], view: ClusterView, listed: ReplicaList) -
     timings, names = view.timings, {replica.name for replica in listed.replicas}
     # A removed replica's heartbeats stay.
     addresses = placement.addresses(each for each in view.missed if each.replica in names)
-    delays_s = placement.deadline_delays_s(view.sizes, timings.upload_window_s)
+    delays_s = placement.deadline_delays_s(view.sizes, timings.upload_window_s, view.settings.round_s)
     for owner in owners:
         owner.is_upgraded = view.is_upgraded
         owner.announce(Welcome(owner.fence, timings.patience_s, addresses))
