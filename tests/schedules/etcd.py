@@ -147,7 +147,9 @@ class Client:
     async def watch_events(self, span: Get, after_revision: int, on_events) -> None:
         """The watcher hears in its own process, and not in the writer's."""
         news = asyncio.Queue()
-        watch = asyncio.create_task(self._etcd.watch_events(span, after_revision, lambda *each: news.put_nowait(each)))
+        watch = asyncio.create_task(
+            self._etcd.watch_events(span, after_revision, lambda *each: news.put_nowait(each))
+        )
         watch.add_done_callback(lambda _: news.put_nowait(None))
         try:
             while each := await news.get():

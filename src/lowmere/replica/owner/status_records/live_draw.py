@@ -99,7 +99,9 @@ class DrawRecorder:
         )
         if (findings := _findings_in(record)) == recording.findings and not is_due:
             return
-        put = Put(FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(record))
+        put = Put(
+            FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(record)
+        )
         await recording.writer.txn(_fence_of(owner), [put])
         recording.stored_s, recording.inputs, recording.findings = (record.wall_s, now_s), inputs, findings
         await self._keep(owner, recording, record, now_s)
