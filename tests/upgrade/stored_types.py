@@ -22,7 +22,7 @@ from lowmere.core.protocol.records import Head
 
 RECORD = Path(__file__).with_suffix(".json")
 SOURCE = Path(__file__).parents[2] / "src"
-READERS = "decode", "decode_json", "value_of", "by_feeder"
+READERS = "decode", "decode_json", "value_of", "by_feeder", "Table.of"
 ONLY_ON_A_CONNECTION = "lowmere.replica.link", "lowmere.lab.cluster", "lowmere.farm.status"
 PACKED = {Head: {"merge_state": CheckState}}  # fields of bytes that hold another type
 SIGNED = "SignedOutcome", "SignedReplicaList"  # messages that are stored too
@@ -63,7 +63,7 @@ def _read_by_the_source():
         calls = [
             node
             for node in ast.walk(ast.parse(path.read_text()))
-            if isinstance(node, ast.Call) and getattr(node.func, "id", "") in READERS and len(node.args) > 1
+            if isinstance(node, ast.Call) and ast.unparse(node.func) in READERS and len(node.args) > 1
         ]
         for call in calls:
             module = import_module(".".join(path.relative_to(SOURCE).with_suffix("").parts))
