@@ -6,6 +6,8 @@ import itertools
 import ssl
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
+from functools import partial
+from operator import ne
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
@@ -133,8 +135,9 @@ class Operator:
 
     async def call(self, method: str, path: str, body: object = None, final: Sequence[int] = (200,)) -> Any:
         """As a command does, it sends a change with the store's revision, so that no late copy can act."""
-        while True:
-            server, headers, status = next(self._servers), {}, 200
+        server = None
+        while True:  # Other calls take turns too, but a command never asks one replica twice in a row.
+            server, headers, status = next(filter(partial(ne, server), self._servers)), {}, 200
             if method != "GET":
                 status, answer = await self._ask(server, "GET", f"{API}/revision")
                 headers = {SINCE: str(answer)}
