@@ -28,7 +28,7 @@ class ClusterOrderedLoop(FeederLoop):
             self._decided = super().decisions(now_s, np.ones(len(self.site_ids), bool))
 
     def is_due(self, now_s):
-        return bool(self._decided)
+        return bool(self._decided) if self.is_metered else super().is_due(now_s)
 
     def decisions(self, now_s, connected):
         return self._decided or super().decisions(now_s, connected)

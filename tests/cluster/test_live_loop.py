@@ -11,8 +11,8 @@ import pytest
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.backfill import MeterBackfill
 from lowmere.core.live.gain_check import GainCheck
-from lowmere.core.live.recall import Recall
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.live.values import TICK_S
@@ -100,10 +100,10 @@ def give_studies_the_gaps_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None:
     signals_s = sorted({issued_s(event.signal) for event in events if isinstance(event, SignalSeen)})
     gaps = [(end_s, end_s - at_s - TICK_S) for at_s, end_s in pairwise(signals_s) if end_s > at_s + 15]
 
-    def unmeasured_s(_: Recall, now_s: float) -> float:
+    def unmeasured_s(_: MeterBackfill, now_s: float) -> float:
         return sum(gap_s for end_s, gap_s in gaps if now_s - now_s % INTERVAL_S <= end_s <= now_s)
 
-    monkeypatch.setattr(Recall, "unmeasured_s", unmeasured_s)
+    monkeypatch.setattr(MeterBackfill, "unmeasured_s", unmeasured_s)
 
 
 def feeder_battery_kw(run: Run) -> np.ndarray:

@@ -21,10 +21,8 @@ def counted_kw(coop, load_kw):
     bounds, kw = live_limits(coop.feeder, coop.state).bounds, np.r_[load_kw, np.zeros(39)]
     summing = PlainSum(Ranges.of_draws(bounds.floor_kw, bounds.import_kw), 0.0, np.random.default_rng(0))
     reading = summing.tick(0, 0.0, kw, peak_kw=bounds.highest_kw + bounds.beyond_kw)
-    _, reserves_kw = FarmsSum(coop.feeder, bounds).measure(
-        reading, 0, Ledger(0.0, bounds.battery_kw), 10.0, 0.0
-    )
-    return reading.total_kw + reserves_kw["beyond_listings_kw"] / 1.03
+    seen = FarmsSum(coop.feeder, bounds).measure(reading, 0, Ledger(0.0, bounds.battery_kw), 10.0, 0.0)
+    return reading.total_kw + seen.reserves_kw["beyond_listings_kw"] / 1.03
 
 
 @pytest.mark.parametrize(("load_kw", "expected_kw"), [(900, 1074), (1074, 1074), (1075, 2148)])

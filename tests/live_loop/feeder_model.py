@@ -23,10 +23,10 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, dump_state
 from lowmere.core.limits.worst_days import NewSum, WorstDays, after_sum
+from lowmere.core.live.backfill import PastReadings
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked
-from lowmere.core.live.recall import PastReadings
 from lowmere.core.live.record import Handover
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import Level
@@ -179,7 +179,7 @@ class FeederModel:
         if self.has_owner:
             if second % 10 == 0:
                 self._poll(second // 10)
-            if has_reading and self.live.is_metered and self.live.is_due(now_s):
+            if has_reading and self.live.is_due(now_s):
                 self._signal()
             if second % 10 == 0:
                 self.told |= {alarm.kind for alarm in self.status.alarms}

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import Branch
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
-from lowmere.core.live.export import Exporters, Lease
+from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked, SentToShares
@@ -31,7 +31,7 @@ def test_both_caps_reserve_for_any_one_liar(large_kw, liar, told_kw):
     reports_kw = np.where(np.arange(40) == liar, told_kw, true_kw)
     reading = PlainSum(ranges, 0.0, np.random.default_rng(0)).tick(0, 0.0, reports_kw)
     exported = export.measure(reading, 0, Ledger(0.0, export.steered_kw), 5.0)
-    imported, _ = FarmsSum(ONE_LARGE, BOUNDS).measure(reading, 0, Ledger(0.0, BOUNDS.battery_kw), 5.0, 0.0)
+    imported = FarmsSum(ONE_LARGE, BOUNDS).measure(reading, 0, Ledger(0.0, BOUNDS.battery_kw), 5.0, 0.0)
     rounding_kw = 1900 / 127
     assert exported.reserve_kw == 1900
     assert exported.draw_kw + exported.reserve_kw >= -true_kw.sum() - rounding_kw
@@ -104,7 +104,7 @@ def test_an_order_cuts_export_at_once_on_a_branch_too():
 def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_shows_export(reserve):
     export = Exporters(ONE_LARGE, CheckState())
     lease = export.sparing(
-        Lease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-3100.0, {reserve: 9000.0}), 4000.0
+        ExportLease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-3100.0, {reserve: 9000.0}), 4000.0
     )
     assert lease.export_cut > 0 == lease.export_increment
 
@@ -112,5 +112,7 @@ def test_one_meters_or_farms_word_of_an_overload_lifts_no_cut_while_the_sum_show
 def test_absent_farms_lift_no_cut_while_the_import_cap_has_room_for_all_of_them():
     export = Exporters(ONE_LARGE, CheckState())
     reserves_kw = {"absent_kw": 3800.0, "guard_kw": 1900.0}
-    lease = export.sparing(Lease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-400.0, reserves_kw), 4000.0)
+    lease = export.sparing(
+        ExportLease(1.0, 0.0, 0.0), np.ones(40, bool), importing(-400.0, reserves_kw), 4000.0
+    )
     assert lease.export_cut > 0 == lease.export_increment

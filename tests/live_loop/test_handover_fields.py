@@ -51,7 +51,7 @@ NOT_SAVED = {
         LatestSums: *
         Lifts: _answers _excess_kw _most_kw _ruled_out_kw _proofs
         MeterLag: _sums _meter_kw
-        Recall: _asked _asked_s _answers _read_s _interval
+        MeterBackfill: _asked _asked_s _answers _read_s _interval
         _Test: *
     """,
     "It only times an alarm, and the last owner's alarms stand until this one has had that time": """
@@ -102,7 +102,7 @@ def restrictions(loop, now_s):
         "excesses": beyond_kw(1),
         "objected": [each.checking.objected_s for each in sums],
         "confirmed": [each.checking.confirmed for each in sums],
-        "gaps": [(each.recall.gaps, each.recall.metered_since_s) for each in sums],
+        "gaps": [(each.backfill.gaps, each.backfill.metered_since_s) for each in sums],
         "over": [bool(each.log.over_s) for each in own],
         "means": [{at: one[:9] for at, one in each.log.means.intervals.items()} for each in own],
         "shortfalls": beyond_kw(-1),

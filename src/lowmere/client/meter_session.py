@@ -17,8 +17,8 @@ from typing import NoReturn
 import aiohttp
 
 from lowmere.core.grid.samples import FeederSample
+from lowmere.core.live.backfill import PastReadings
 from lowmere.core.live.meter_monitor import IMPOSSIBLE, FeederMeterMonitor
-from lowmere.core.live.recall import PastReadings
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import (

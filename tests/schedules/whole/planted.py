@@ -12,7 +12,7 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.limits import check, summed
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.live.export import Lease
+from lowmere.core.live.export import ExportLease
 from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.farm import active_limits
@@ -57,12 +57,12 @@ def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_su
 
 
 def _doubt_floors_twice(sums, reading, *rest, measure=FarmsSum.measure):
-    seen, reserves_kw = measure(sums, reading, *rest)
-    return seen._replace(unsure_kw=seen.unsure_kw + float(sums.bounds.lifted_kw.sum())), reserves_kw
+    seen = measure(sums, reading, *rest)
+    return seen._replace(unsure_kw=seen.unsure_kw + float(sums.bounds.lifted_kw.sum()))
 
 
 def _lease_only_by_two_meters(loop, *rest, decisions=FeederLoop.decisions):
-    signals, ended = decisions(loop, *rest), Lease(1.0, 0.0, 0.0)._asdict()
+    signals, ended = decisions(loop, *rest), ExportLease(1.0, 0.0, 0.0)._asdict()
     meters = loop.state.meters
     return [(to, each._replace(**ended) if meters.reading.meters < 2 else each) for to, each in signals]
 

@@ -12,6 +12,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm
+from lowmere.core.live.backfill import Gaps, MeterBackfill
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import DOUBTED_S, CheckingMeters
 from lowmere.core.live.constraint_log import ConstraintLog
@@ -22,7 +23,6 @@ from lowmere.core.live.means import IntervalMeans, Intervals, MeasuredInterval
 from lowmere.core.live.meter_lag import LEAST_SCORE, MOST_TICKS, MeterLag
 from lowmere.core.live.meter_monitor import FeederMeterMonitor, MeterFault
 from lowmere.core.live.meters import FeederMeters
-from lowmere.core.live.recall import Gaps, Recall
 from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, LoopState
 from lowmere.core.live.regulator import Regulator
 from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, LiveStatus, constraint_name
@@ -91,8 +91,8 @@ def encode_as_format_4(record: DrawRecord) -> bytes:
             objected_s=checking.objected_s,
             excesses={name: (now_s, kw) for name, kw in checking.beyond_sum_kw(now_s, 1).items() if kw},
             confirmed=checking.confirmed,
-            metered_since_s=summed.recall.metered_since_s,
-            gaps=summed.recall.gaps,
+            metered_since_s=summed.backfill.metered_since_s,
+            gaps=summed.backfill.gaps,
         )
     meters, gain = state.meters, state.meters.gain_check.finding
     findings[IMPORT] = replace(
@@ -144,7 +144,9 @@ def _state_of(old: _Handover, now_s: float) -> LoopState:
             for meter_id, (at_s, kw) in held.items():
                 if abs(now_s - at_s) < DOUBTED_S:
                     checking.differences.setdefault(meter_id, []).append((now_s, side * kw))
-        state.sums[name.partition(" ")[2]] = CheckedSum(checking, Recall(found.metered_since_s, found.gaps))
+        state.sums[name.partition(" ")[2]] = CheckedSum(
+            checking, MeterBackfill(found.metered_since_s, found.gaps)
+        )
     state.sums[""].unlisted = {meter_id: UnlistedExport(*each) for meter_id, each in export.unlisted.items()}
     return state
 

@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.backfill import MeterBackfill
 from lowmere.core.live.checking_meters import CheckingMeters, tolerated_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export_meters import UnlistedExport
@@ -13,7 +14,6 @@ from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.lifts import Lifts
 from lowmere.core.live.means import NOISE_SIGMAS, Flow
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
-from lowmere.core.live.recall import Recall
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 
@@ -24,7 +24,7 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
     """The live sum at the feeder's head or on one branch, for the constraints of both directions there."""
 
     checking: CheckingMeters = field(default_factory=CheckingMeters)
-    recall: Recall = field(default_factory=Recall)
+    backfill: MeterBackfill = field(default_factory=MeterBackfill)
     lifts: Lifts = field(default_factory=Lifts)
     unlisted: dict[str, UnlistedExport] = {}  # by checking meter
 
@@ -44,19 +44,22 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
     ) -> None:
         """Take a sum of draws."""
         self.reading = reading
-        self.recall.note_sum(now_s)
+        self.backfill.note_sum(now_s)
         self.checking.note_question(reading.taken_s)
         seen = self._import(now_s, reading, on_import, ledger, response_s)
-        draw, export = on_import.sums.flows(reading, seen, dict(seen.reserves_kw), on_import.cap_kw(now_s))
+        draw, export = on_import.sums.flows(reading, seen, on_import.cap_kw(now_s))
         draw = self.lifts.narrowed(now_s, on_import.sums, reading, draw, on_import.cap_kw(now_s))
         self.flows = {1: draw, -1: export}
 
     def fresh(self, now_s: float, quantity: Quantity = Quantity.DRAW) -> SumReading | None:
         """The last sum, if it is of this quantity and not too old."""
         last = self.reading
-        return (
-            last if last and last.quantity == quantity and 0 <= now_s - last.taken_s <= SUM_LIFE_S else None
-        )
+        is_fresh = last and last.quantity == quantity and 0 <= now_s - last.taken_s <= SUM_LIFE_S
+        return last if is_fresh else None
+
+    def silence_s(self, now_s: float, began_s: float) -> float:
+        """For how long an owner that took charge at `began_s` has had no sum."""
+        return now_s - (self.reading.taken_s if self.reading else began_s)
 
     def flow(self, now_s: float, constraint: Constraint) -> Flow | None:
         """The flow under a cap, with its least and its most; None with no fresh sum."""
@@ -75,9 +78,8 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
             seen = self._import(now_s, reading, constraint, ledger, response_s)
             seen = seen._replace(unsure_kw=seen.unsure_kw - self.lifts.load_kw(now_s))
             return self.checking.judged(now_s, seen, constraint.cap_kw(now_s))
-        seen = exporters.measure(
-            reading, slot_at(now_s), ledger, response_s + rounding_s(now_s, reading.taken_s)
-        )
+        counted_s = response_s + rounding_s(now_s, reading.taken_s)
+        seen = exporters.measure(reading, slot_at(now_s), ledger, counted_s)
         return self._with_unlisted_export(now_s, seen, constraint.cap_kw(now_s), exporters.rating_kw)
 
     def _import(
@@ -86,13 +88,14 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         """The import with its reserves, less what meters have freed of the guard."""
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         excess_kw = max(self.checking.beyond_sum_kw(now_s, 1).values(), default=0.0)
-        seen, reserves_kw = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
-        slack_kw = tolerated_kw(constraint.cap_kw(now_s), seen.noise_kw)
-        freed_kw = self.checking.freed_kw(now_s, reserves_kw["guard_kw"], slack_kw, response_s)
-        reserves_kw["guard_kw"] -= freed_kw
-        return seen._replace(
-            reserve_kw=seen.reserve_kw - freed_kw, reserves_kw=reserves_kw, freed_kw=freed_kw
+        seen = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
+        guard_kw, slack_kw = (
+            seen.reserves_kw["guard_kw"],
+            tolerated_kw(constraint.cap_kw(now_s), seen.noise_kw),
         )
+        freed_kw = self.checking.freed_kw(now_s, guard_kw, slack_kw, response_s)
+        left_kw = {**seen.reserves_kw, "guard_kw": guard_kw - freed_kw}
+        return seen._replace(reserve_kw=seen.reserve_kw - freed_kw, reserves_kw=left_kw, freed_kw=freed_kw)
 
     def _with_unlisted_export(
         self, now_s: float, seen: Measurement, cap_kw: float, rating_kw: float
@@ -104,10 +107,8 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         is_shown, sure_kw, most_kw = seen.draw_kw > cap_kw + 2 * seen.noise_kw, 0.0, seen.reserve_kw
         clear_kw = METER_MISMATCH * cap_kw + METER_ERROR * rating_kw
         for meter_id in shortfalls_kw.keys() | self.unlisted.keys():
-            beyond_kw, unlisted = (
-                shortfalls_kw.get(meter_id, 0.0),
-                self.unlisted.pop(meter_id, UnlistedExport()),
-            )
+            beyond_kw = shortfalls_kw.get(meter_id, 0.0)
+            unlisted = self.unlisted.pop(meter_id, UnlistedExport())
             if meter_id in shortfalls_kw or unlisted.kw:
                 unlisted.note(meter_id in over_cap, is_shown, beyond_kw, blind_kw, clear_kw)
                 sure_kw, most_kw = max(sure_kw, unlisted.kw), max(most_kw, beyond_kw, unlisted.kw)

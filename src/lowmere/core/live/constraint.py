@@ -26,6 +26,7 @@ from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, constraint_
 class Constraint(NamedTuple):
     """One cap. Its flow is positive in its own direction."""
 
+    name: str  # as in the month's proof
     kind: ConstraintKind
     branch_id: str  # where it is measured; empty for the feeder's head
     parent: str  # the name of the next constraint above it in that direction, if there is one
@@ -39,11 +40,6 @@ class Constraint(NamedTuple):
     caps_kw: Sequence[float] = (0.0,) * DAY
     sold_kw: Sequence[float] = (0.0,) * DAY
     allowance_kw: Sequence[float] = (0.0,) * DAY
-
-    @property
-    def name(self) -> str:
-        """As in the month's proof."""
-        return constraint_name(self.kind, self.branch_id)
 
     @property
     def side(self) -> int:
@@ -74,7 +70,7 @@ def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
     if feeder.export_cap_kw is not None:
         head, exporters = found[0], Exporters(feeder, load_state(merge_state))
         figures = feeder.export_cap_kw, exporters.steered_kw, head.possible.mirrored()
-        found.append(Constraint(EXPORT, "", "", head.members, *figures, head.sums, exporters))
+        found.append(Constraint(EXPORT, EXPORT, "", "", head.members, *figures, head.sums, exporters))
     return found
 
 
@@ -82,8 +78,10 @@ def _on_import(feeder: Feeder, merge_state: bytes, branch: Branch | None) -> Con
     bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
     part, branch_id = (feeder.on_branch(branch), branch.branch_id) if branch else (feeder, "")
     members = np.array([branch_id in ("", site.branch_id) for site in feeder.installed_sites], bool)
+    kind: ConstraintKind = "branch" if branch else IMPORT
     return Constraint(
-        "branch" if branch else IMPORT,
+        constraint_name(kind, branch_id),
+        kind,
         branch_id,
         parent=IMPORT if branch else "",
         members=members,

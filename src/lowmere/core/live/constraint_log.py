@@ -35,12 +35,17 @@ class ClockDoubt(NamedTuple):
     error_s: float = 0.0  # by which it may be out, either way
     is_witnessed: bool = True  # by farms or the operator. If not, the readings prove nothing.
 
+    def notices(self) -> tuple[Alarm, ...]:
+        """One if it may be out."""
+        text = "its owner's clock is not within seconds of the others', so it keeps lower caps for longer"
+        return (Alarm(AlarmKind.CLOCKS_DIFFER, text),) if self.error_s else ()
+
 
 class ConstraintLog(Struct, dict=True, omit_defaults=True):
     """Takes every reading of the flow under one cap, whether or not that is being steered."""
 
     means: IntervalMeans = field(default_factory=IntervalMeans)
-    recalled: IntervalMeans = field(default_factory=IntervalMeans)  # the meters' own mean after a gap
+    backfilled: IntervalMeans = field(default_factory=IntervalMeans)  # the meters' own mean after a gap
     # For how long every reading has been over the cap, and the mean heading over it; or else None.
     over_s: float | None = None
     heading_over_s: float | None = None
@@ -61,8 +66,8 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         if clock.error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
         self.means.note(now_s, flow, cap_kw, possible, clock.is_witnessed)
-        if self.recalled.intervals:
-            self._note_recalled(now_s, flow, cap_kw, possible)
+        if self.backfilled.intervals:
+            self._note_backfilled(now_s, flow, cap_kw, possible)
         over_s, heading_over_s = (
             self._lasted_s(now_s, self.over_s),
             self._lasted_s(now_s, self.heading_over_s),
@@ -73,27 +78,27 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         self.heading_over_s = heading_over_s if running and running.is_heading_over else None
         self.read_s, self._has_no_sum = now_s, False
 
-    def recall(self, intervals: Intervals) -> None:
+    def backfill(self, intervals: Intervals) -> None:
         """Take the meters' own mean of this interval so far, which includes time that no owner saw."""
-        self.recalled = IntervalMeans()
+        self.backfilled = IntervalMeans()
         for interval, each in intervals.items():  # As with readings, the higher meter's is the measured mean.
-            self.recalled.add(interval, each._replace(mean_kw=each.most_kw))
+            self.backfilled.add(interval, each._replace(mean_kw=each.most_kw))
 
-    def _note_recalled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
+    def _note_backfilled(self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded) -> None:
         """Go on from the meters' mean. Any excess that the readings lack counts towards a breach."""
-        interval, recalled = int(now_s // INTERVAL_S), self.recalled.intervals
-        if interval in recalled:
-            self.recalled.note(now_s, flow, cap_kw, possible)
-        whole, read = recalled.get(interval), self.means.intervals.get(interval)
+        interval, backfilled = int(now_s // INTERVAL_S), self.backfilled.intervals
+        if interval in backfilled:
+            self.backfilled.note(now_s, flow, cap_kw, possible)
+        whole, read = backfilled.get(interval), self.means.intervals.get(interval)
         if not whole:  # The interval has ended, or the clock was set back.
-            recalled.clear()
+            backfilled.clear()
         elif read and whole.covered_s > read.covered_s + LONGEST_STEP_S:
             untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
             self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
 
     def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
         interval = int(now_s // INTERVAL_S)
-        so_far, whole = self.means.intervals.get(interval), self.recalled.intervals.get(interval)
+        so_far, whole = self.means.intervals.get(interval), self.backfilled.intervals.get(interval)
         if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
             so_far = whole
         if not (flow and so_far):

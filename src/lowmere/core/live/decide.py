@@ -18,7 +18,7 @@ from msgspec import Struct
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.constraint import Constraint, slot_at
-from lowmere.core.live.export import Exporters, Lease
+from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
 from lowmere.core.live.means import NOISE_SIGMAS
 from lowmere.core.live.meters import METERS_NEEDED, FeederMeters, MeterReading
@@ -71,9 +71,8 @@ def is_signal_due(now_s: float, began_s: float, head: ConstraintState, reading: 
     if not sent or head.log.over_s is None:
         return False
     is_news = not sent.decision.cut or reading.kw > sent.seen.draw_kw + 2 * sent.seen.noise_kw
-    return reading.oldest_s >= sent.at_s + sent.decision.response_s or (
-        is_news and sent.decision.discharge <= 0
-    )
+    is_shown = reading.oldest_s >= sent.at_s + sent.decision.response_s
+    return is_shown or (is_news and sent.decision.discharge <= 0)
 
 
 def decide(tick: Tick, constraints: Sequence[Constraint], state: LoopState) -> list[tuple[Bools, Decision]]:
@@ -142,8 +141,8 @@ def gap_excess_kw_s(
     now_s: float, constraint: Constraint, cap_kw: float, state: LoopState, is_metered: bool
 ) -> float:
     """The most by which this interval's unmeasured time has passed an import cap."""
-    recall = state.sums[constraint.branch_id].recall
-    if constraint.exporters or not (unmeasured_s := recall.unmeasured_s(now_s)):
+    backfill = state.sums[constraint.branch_id].backfill
+    if constraint.exporters or not (unmeasured_s := backfill.unmeasured_s(now_s)):
         return 0.0
     worst = constraint.sums.worst_draw(slot_at(now_s))
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
@@ -157,10 +156,8 @@ def _with_meter_checks(now_s: float, decision: Decision, meters: FeederMeters) -
     probed = check.wants_a_cut(now_s, decision.response_s + meters.lag.allowed_s)
     if probed or check.is_probing:
         cut, increment = max(cut, probed), 0.0
-    are_two = bool(meters.reading and meters.reading.meters >= METERS_NEEDED)
-    return decision._replace(
-        cut=cut, increment=increment, releases_awards=are_two and not check.withholds_awards
-    )
+    releases = bool(meters.reading and meters.reading.meters >= METERS_NEEDED and not check.withholds_awards)
+    return decision._replace(cut=cut, increment=increment, releases_awards=releases)
 
 
 def _tighter_of(above: Decision, own: Decision) -> Decision:
@@ -186,9 +183,8 @@ def _regulate_export(
         noise_kw = seen.noise_kw / math.sqrt(so_far.covered_s / PERIOD_S)
         is_over |= so_far.mean_kw - NOISE_SIGMAS * noise_kw > max(so_far.cap_kw, cap_kw)
     is_expected = own.sheds_in == interval - 1 or exporters.shared_kw > cap_kw
-    if (shed > 0 and (is_expected or is_over)) or exporters.are_beyond_shares(
-        slot_at(tick.now_s), tick.absent
-    ):
+    is_needed = exporters.are_beyond_shares(slot_at(tick.now_s), tick.absent)
+    if is_needed or (shed > 0 and (is_expected or is_over)):
         own.sheds_in = interval
     return float(cut), float(increment), float(shed if own.sheds_in == interval else min(shed, 0.0))
 
@@ -205,7 +201,7 @@ def _add_export_leases(
         charging.note_signal(now_s, each.farms, cut, each.decision.increment)
     own, exporters = _steer(tick, constraint, state), constraint.exporters
     assert own and exporters
-    leases = {"": Lease(*own.decision[:3])}
+    leases = {"": ExportLease(*own.decision[:3])}
     for each in sections:
         seen, cap_kw, above = each.own.seen, each.own.cap_kw, leases[each.constraint.parent]
         if tick.is_metered and (reading := state.meters.reading):

@@ -25,7 +25,7 @@ SPARED = 0.05  # of an import cap: what curtailment leaves free, for the noise i
 PACE = 0.25  # of an import cap's room, or lack of it: what one signal moves, since readings show it late
 
 
-class Lease(NamedTuple):
+class ExportLease(NamedTuple):
     """The export part of a `Decision`."""
 
     export_cut: float
@@ -64,7 +64,7 @@ class Exporters:
         seen_kw = sent_kw - reading.total_kw, 0.0, reserve_kw - sent_kw, reading.noise_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen_kw, unseen_kw, present_kw)
 
-    def sparing(self, lease: Lease, farms: Bools, imported: Measurement, cap_kw: float) -> Lease:
+    def sparing(self, lease: ExportLease, farms: Bools, imported: Measurement, cap_kw: float) -> ExportLease:
         """The lease for the `farms` under an import cap, with no more curtailment than it has room for.
 
         Absent farms, and load that the operator has stated, count in full. Other reserves may be one faulty
@@ -79,7 +79,7 @@ class Exporters:
         # A shortfall that only absent farms make is no emergency, and haste would overshoot into export.
         paced_kw = min(PACE * room_kw, room_kw + reserves_kw.get("absent_kw", 0.0))
         part = max(paced_kw / max(steered_kw, 1.0), -1.0)
-        return Lease(
+        return ExportLease(
             export_cut=min(lease.export_cut, max(room_kw / max(exported_kw, 1.0), 0.0)),
             export_increment=max(lease.export_increment, -part),
             export_shed=min(lease.export_shed, part),

@@ -11,11 +11,11 @@ from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import FarmBounds, reserve
+from lowmere.core.live.backfill import WorstDraw
 from lowmere.core.live.beyond_listings import most_beyond_kw, told_beyond_kw
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger
 from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_monitor import MOST_DRAW
-from lowmere.core.live.recall import WorstDraw
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.secagg.live.values import NOT_COUNTED, Ranges, SumReading
 
@@ -74,16 +74,14 @@ class FarmsSum:
     def _lifted_kw(self, reading: SumReading) -> float:
         return float(self.lifts_kw(reading).sum())
 
-    def flows(
-        self, reading: SumReading, seen: Measurement, reserves_kw: dict[str, float], cap_kw: float
-    ) -> tuple[Flow, Flow]:
+    def flows(self, reading: SumReading, seen: Measurement, cap_kw: float) -> tuple[Flow, Flow]:
         """The import and the export that a sum stands for, given what `measure` made of it.
 
         The least counts no losses, since those are assumed. Each farm may export all that its range can't
         show. One report may be false, and any that is carried for an absent farm says nothing. The most
         has every absent farm at its connection, though the loop reserves for less.
         """
-        is_counted, absent = reading.age != NOT_COUNTED, reading.absent
+        is_counted, absent, reserves_kw = reading.age != NOT_COUNTED, reading.absent, seen.reserves_kw
         import_kw, low_kw = self.bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
         lifted_kw = self._lifted_kw(reading)
@@ -114,8 +112,8 @@ class FarmsSum:
 
     def measure(
         self, reading: SumReading, slot: int, ledger: Ledger, response_s: float, excess_kw: float
-    ) -> tuple[Measurement, dict[str, float]]:
-        """The measurement, and its reserve by name. A lone meter reads `excess_kw` more than the sum.
+    ) -> Measurement:
+        """The import, with its reserves by name. A lone meter reads `excess_kw` more than the sum.
 
         All of it is as at the feeder's head, with losses.
         """
@@ -141,4 +139,4 @@ class FarmsSum:
         carried_kw = with_losses * float(self._carried_kw @ (absent & (reading.age != NOT_COUNTED)))
         seen = draw_kw, carried_kw + self._lifted_kw(reading), reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
-        return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw), reserves_kw
+        return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw, reserves_kw=reserves_kw)

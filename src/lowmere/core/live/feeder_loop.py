@@ -10,32 +10,26 @@ import math
 from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
-from msgspec.structs import replace
 
-from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.limits.alarms import on_branch
 from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import Answer, Question
-from lowmere.core.live.constraint import Constraint, constraints_of, slot_at
-from lowmere.core.live.constraint_log import ClockDoubt, measured_before, with_gap
-from lowmere.core.live.decide import Tick, decide, gap_excess_kw_s, is_signal_due
+from lowmere.core.live.constraint import Constraint, constraints_of
+from lowmere.core.live.constraint_log import ClockDoubt, measured_before
+from lowmere.core.live.decide import Tick, decide, is_signal_due
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.live.means import KEPT_INTERVALS, Flow, Intervals
 from lowmere.core.live.meter_monitor import IMPOSSIBLE
-from lowmere.core.live.meters import ALARM_AFTER_S, METERS_NEEDED
-from lowmere.core.live.record import ConstraintState, Handover, LoopState, Sent
-from lowmere.core.live.regulator import PERIOD_S, make_up_s
+from lowmere.core.live.meters import METERS_NEEDED
+from lowmere.core.live.record import ConstraintState, Handover, LoopState
+from lowmere.core.live.report import Report
 from lowmere.core.live.response_time import ResponseTimes
-from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
+from lowmere.core.live.status import IMPORT, LiveStatus
 from lowmere.core.secagg.live.values import TICK_S, Quantity, Ranges, SumReading
 
-BINDS_UNDER = 0.03  # of its cap: a constraint with less headroom to share out is holding farms back
-SIGNAL_SHOWN_S = 2 * PERIOD_S
-NO_SUM_AFTER_S = 120.0  # with no live sum, before the operator is told: a new owner must deal its keepers
 _NO_FEEDER = Feeder("", 0.0, ())  # until the roster is known
 
 
@@ -104,9 +98,13 @@ class FeederLoop:
         state.sums = {branch_id: state.sums.get(branch_id) or CheckedSum() for branch_id in places}
         for each in self.constraints:
             state.constraints.setdefault(each.name, ConstraintState())
-        for branch_id, summed in state.sums.items():
-            summed.enrol([meter_id for meter_id, place in self.meters_branch.items() if place == branch_id])
-        state.meters.enrol(state.sums[""].meter_ids)
+        state.meters.enrol(self._meters_at(""))
+        for each in self._imports:
+            are_asked = (each.branch_id or self._feeder.metered) and each.nominal_kw and not self.is_metered
+            state.sums[each.branch_id].enrol(self._meters_at(each.branch_id) if are_asked else ())
+
+    def _meters_at(self, branch_id: str) -> list[str]:
+        return [meter_id for meter_id, place in self.meters_branch.items() if place == branch_id]
 
     def begin(self, now_s: float) -> None:
         """Note that it is in charge from now on, so that a lack of readings is told in time."""
@@ -144,42 +142,31 @@ class FeederLoop:
             period_s = meters.silence_s(now_s, meter_id)
             meters.read(now_s, meter_id, measured_s, kw, self._head.nominal_kw)
             if meters.reading:
-                self.state.sums[""].recall.note_reading(now_s)
+                self.state.sums[""].backfill.note_reading(now_s)
                 self._log_reading(now_s, "", period_s)
                 self._check_meters(now_s)
 
     def ask_for_mean(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""
-        fault = self.state.meters.faults(now_s).get(meter_id, "silent")
-        return (
-            self.state.sums[""].recall.ask(now_s, meter_id)
-            if self.is_metered and fault in (None, "lower")
-            else 0.0
-        )
+        is_usable = self.state.meters.faults(now_s).get(meter_id, "silent") in (None, "lower")
+        return self.state.sums[""].backfill.ask(now_s, meter_id) if self.is_metered and is_usable else 0.0
 
     def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
         """Take a meter's answer, and make up for any excess in it, in either direction."""
-        recall, (least_kw, most_kw) = self.state.sums[""].recall, self._head.possible
+        backfill, (least_kw, most_kw) = self.state.sums[""].backfill, self._head.possible
         kw = min(max(kw / self.state.meters.gain_check.sure_gain, least_kw), most_kw)
-        recall.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
+        backfill.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
         for constraint, own in self._measured_at(""):
             so_far = own.log.means.intervals.get(int(now_s // INTERVAL_S))
-            recalled = recall.intervals(
-                so_far.cap_kw if so_far else constraint.cap_kw(now_s), constraint.side
-            )
-            own.regulator.catch_up(now_s, recalled)
-            own.log.recall(recalled)
+            cap_kw = so_far.cap_kw if so_far else constraint.cap_kw(now_s)
+            own.regulator.catch_up(now_s, backfilled := backfill.intervals(cap_kw, constraint.side))
+            own.log.backfill(backfilled)
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
-        if (
-            not (ranges := self.ranges)
-            or reading.quantity != ranges.quantity
-            or len(reading.age) != len(self.site_ids)
-        ):
+        if not self._ranges or reading.quantity != self.quantity or len(reading.age) != len(self.site_ids):
             return
-        sections = self._ranges[Quantity.DRAW].sections
-        if len(reading.sections_kw) != int(sections.max(initial=-1)) + 1:
+        if len(reading.sections_kw) != self._ranges[Quantity.DRAW].sections.max(initial=-1) + 1:
             return
         self._note_time(now_s)
         if self.is_metered:
@@ -230,9 +217,8 @@ class FeederLoop:
         check, figures_kw = meters.gain_check, (head.cap_kw(now_s), head.sums.largest_connection_kw)
         was_kw, was_gain = check.corrected_kw(*figures_kw), check.gain
         meters.compare(now_s, head.steered_kw, head.cap_kw(now_s))
-        self.state.constraints[IMPORT].regulator.make_up(
-            now_s, max(check.corrected_kw(*figures_kw) - was_kw, 0.0)
-        )
+        missed_kw = max(check.corrected_kw(*figures_kw) - was_kw, 0.0)
+        self.state.constraints[IMPORT].regulator.make_up(now_s, missed_kw)
         for own in self.state.constraints.values() if check.gain < was_gain == 1 else ():
             own.log.means.doubt_gain(check.gain)  # Nobody knows when that began.
 
@@ -255,7 +241,9 @@ class FeederLoop:
         return self._ranges.get(self.quantity)
 
     def is_due(self, now_s: float) -> bool:
-        """Whether it is time for a signal by the meters."""
+        """Whether to call `decisions` now: after each sum of draws, or when the meters call for a signal."""
+        if not self.is_metered:
+            return self._has_new_reading
         return is_signal_due(now_s, self._began_s, self.state.constraints[IMPORT], self.state.meters.reading)
 
     def decisions(self, now_s: float, connected: Bools | None = None) -> list[tuple[Bools, Decision]]:
@@ -270,19 +258,18 @@ class FeederLoop:
         summed, is_metered = self.state.sums[""].fresh(now_s, self.quantity), self.is_metered
         connected = self._head.members if connected is None else connected
         absent = summed.absent if summed and not is_metered else np.zeros_like(connected)
+        charging = summed if is_metered else None
         delays_s = self.responses.allowed_s, self.responses.beyond_allowed_s, self._clock.error_s
-        tick = Tick(
-            now_s, connected, absent, is_metered, summed if is_metered else None, *delays_s, self.is_urgent
-        )
+        tick = Tick(now_s, connected, absent, is_metered, charging, *delays_s, self.is_urgent)
         signals = decide(tick, self.constraints, self.state)
         self.is_urgent &= not signals
         return signals
 
     def questions(self, now_s: float, reading: SumReading) -> Iterator[tuple[Question, float]]:
         """For the head and each branch with meters: their question, and its total in this sum."""
-        for each in self._checked if reading is self.state.sums[""].reading else ():
+        for each in self._imports if reading is self.state.sums[""].reading else ():
             summed, sent = self.state.sums[each.branch_id], self.state.constraints[each.name].sent
-            if summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
+            if summed.meter_ids and summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
                 least_kw = summed.flows[1].bounds_alone.least
                 asked = summed.checking.about_sum(now_s, self._question(now_s, each), sent.seen, least_kw)
                 yield asked, summed.reading.total_kw
@@ -291,27 +278,26 @@ class FeederLoop:
         """By farm whose floor may be what takes a fresh sum over its cap: the levels to ask it about."""
         asked: dict[str, tuple[float, ...]] = {}
         for each in self._imports:
-            summed, regulator = self.state.sums[each.branch_id], self.state.constraints[each.name].regulator
+            summed, own = self.state.sums[each.branch_id], self.state.constraints[each.name]
             if reading := summed.fresh(now_s):
-                for site_id, levels_kw in summed.lifts.questions(
-                    each.sums, reading, regulator.is_discharging
-                ):
-                    asked[site_id] = tuple(sorted({*levels_kw, *asked.get(site_id, ())}, reverse=True))
+                for site_id, kws in summed.lifts.questions(each.sums, reading, own.regulator.is_discharging):
+                    asked[site_id] = tuple(sorted({*kws, *asked.get(site_id, ())}, reverse=True))
         return asked
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:
         """For the head and each branch whose sums have stopped: whether its meters read over a cap."""
-        unsummed = [each for each in self._checked if self._unsummed_s(now_s, each) >= 2 * TICK_S]
-        for each in unsummed:
-            self.state.sums[each.branch_id].checking.note_question(now_s)
-        return [self._question(now_s, each) for each in unsummed]
+        asked = []
+        for each in self._imports:
+            summed = self.state.sums[each.branch_id]
+            if summed.meter_ids and summed.silence_s(now_s, self._began_s) >= 2 * TICK_S:
+                summed.checking.note_question(now_s)
+                asked.append(self._question(now_s, each))
+        return asked
 
     def _question(self, now_s: float, constraint: Constraint) -> Question:
         caps_kw = {each.side: each.cap_kw(now_s) for each, _ in self._measured_at(constraint.branch_id)}
-        scale_kw = float(constraint.nominal_kw)
-        return Question(
-            IMPOSSIBLE * scale_kw, scale_kw, None, constraint.branch_id, (caps_kw[1], caps_kw.get(-1))
-        )
+        scale_kw, both_kw = float(constraint.nominal_kw), (caps_kw[1], caps_kw.get(-1))
+        return Question(IMPOSSIBLE * scale_kw, scale_kw, None, constraint.branch_id, both_kw)
 
     # What it reports.
 
@@ -326,93 +312,17 @@ class FeederLoop:
 
     def measured(self, now: int) -> Measured:
         """What goes into the evidence of the round that began in interval `now`."""
-        alarms = self._alarms(max(self._known_s, now * INTERVAL_S), self._head)
+        alarms = self._report(max(self._known_s, now * INTERVAL_S)).meter_alarms("")
         return measured_before(now, self.state.intervals, tuple(alarms))
 
     def status(self, now_s: float) -> LiveStatus:
         """The flow under each cap, the last signal and the meters' faults, as of `now_s`."""
-        state, head, is_metered = self.state, self._head, self.is_metered
-        constraints = tuple(self._status_of(now_s, each) for each in self.constraints)
-        sent, summed = self._shown(now_s, head), state.sums[""].reading
-        why = "no meter has a usable reading" if is_metered else "the farms' live sum gives no reading"
-        own, so_far = constraints[0], self.intervals.get(int(now_s // INTERVAL_S))
-        taken_s = (
-            state.meters.reading and state.meters.reading.newest_s
-            if is_metered
-            else summed and summed.taken_s
-        )
-        alarms = [alarm for each in self._imports for alarm in self._alarms(now_s, each)]
-        return LiveStatus(
-            draw_kw=own.kw,
-            measured_s=None if own.kw is None else taken_s,
-            mean_kw=so_far.mean_kw if so_far else own.kw,
-            cap_kw=own.cap_kw,
-            why_no_signal="" if sent else why,
-            meters=state.meters.faults(now_s) if is_metered else {},
-            alarms=(*alarms, *(() if is_metered else self._beyond.alarms(self._feeder.overruled))),
-            is_doubted=state.meters.gain_check.gain < 1,
-            over_cap_s=own.over_cap_s,
-            response_s=self.responses.allowed_s,
-            notices=(*self.responses.notices(), *self._notices(now_s)),
-            source="meters" if is_metered else "farms",
-            cut=sent.decision.cut if sent else None,
-            increment_kw=sent.decision.increment * sent.seen.battery_kw if sent else 0.0,
-            discharge_kw=max(sent.decision.discharge, 0.0) * sent.seen.battery_kw if sent else 0.0,
-            discharge=max(sent.decision.discharge, 0.0) if sent else 0.0,
-            releases_awards=bool(sent and sent.decision.releases_awards),
-            sold_kw=head.sold_kw[slot_at(now_s)],
-            allowance_kw=head.allowance_kw[slot_at(now_s)],
-            reserves_kw=dict(sent.seen.reserves_kw) if sent else {},
-            absent_farms=int(np.count_nonzero(summed.absent)) if summed and not is_metered else 0,
-            constraints=constraints,
-        )
+        beyond = () if self.is_metered else self._beyond.alarms(self._feeder.overruled)
+        return self._report(now_s).status(beyond, self.responses.notices() + self._clock.notices())
 
-    def _shown(self, now_s: float, constraint: Constraint) -> Sent | None:
-        sent = self.state.constraints[constraint.name].sent
-        return sent if sent and 0 <= now_s - sent.at_s <= SIGNAL_SHOWN_S else None
-
-    def _status_of(self, now_s: float, constraint: Constraint) -> ConstraintStatus:
-        summed, flow = self.state.sums[constraint.branch_id], self._flow(now_s, constraint)
-        status = self.state.constraints[constraint.name].log.status(now_s, constraint, flow)
-        if not (self.is_metered or summed.checking.over_cap(now_s, status.cap_kw, constraint.side)):
-            status = replace(status, source="farms")
-        if sent := self._shown(now_s, constraint):
-            is_full = flow and flow.kw + sent.seen.reserve_kw > (1 - BINDS_UNDER) * status.cap_kw
-            binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
-            status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))
-        if unmeasured_s := summed.recall.unmeasured_s(now_s):
-            status = with_gap(status, unmeasured_s, (constraint.exporters or constraint.sums).highest_kw)
-            if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, self.state, self.is_metered):
-                held_back_kw = min(excess_kw_s / make_up_s(now_s, self.responses.allowed_s), status.cap_kw)
-                status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
-        return status
-
-    def _alarms(self, now_s: float, constraint: Constraint) -> list[Alarm]:
-        """About the meters at the head or on one branch."""
-        if self.is_metered:
-            return list(self.state.meters.alarms(now_s, self._began_s))
-        summed, found = self.state.sums[constraint.branch_id], []
-        if self._is_checked(constraint) and now_s - self._began_s >= ALARM_AFTER_S:
-            if not self._feeder.branches:
-                text = "the feeder has one meter of the two needed, so the farms' live sum steers it"
-                found.append(Alarm(AlarmKind.SECOND_METER_MISSING, text))
-            found += summed.checking.alarms(summed.meter_ids)
-        found += (
-            summed.export_alarms() if summed.fresh(now_s) and self._feeder.export_cap_kw is not None else ()
-        )
-        return [on_branch(constraint.branch_id, each) for each in found] if constraint.branch_id else found
-
-    def _notices(self, now_s: float) -> Iterator[Alarm]:
-        text = "the live sum gives no reading, so farms keep to their fallback allowances"
-        for each in () if self.is_metered else self._imports:
-            if each.members.any() and self._unsummed_s(now_s, each) >= NO_SUM_AFTER_S:
-                notice = Alarm(AlarmKind.NO_LIVE_SUM, text)
-                yield on_branch(each.branch_id, notice) if each.branch_id else notice
-                if not each.branch_id:
-                    break
-        if self._clock.error_s:
-            text = "its owner's clock is not within seconds of the others', so it keeps lower caps for longer"
-            yield Alarm(AlarmKind.CLOCKS_DIFFER, text)
+    def _report(self, now_s: float) -> Report:
+        response_s = self.responses.allowed_s
+        return Report(now_s, self.constraints, self.state, self.is_metered, self._began_s, response_s)
 
     # Its constraints and their sources.
 
@@ -429,27 +339,9 @@ class FeederLoop:
         """One for the head and each branch, in the order of their sections."""
         return [each for each in self.constraints if each.side > 0]
 
-    @property
-    def _checked(self) -> list[Constraint]:
-        return [each for each in self._imports if self._is_checked(each)]
-
-    def _is_checked(self, constraint: Constraint) -> bool:
-        """Whether meters check its sum."""
-        has_meters = self.state.sums[constraint.branch_id].meter_ids and (
-            constraint.branch_id or self._feeder.metered
-        )
-        return bool(has_meters and constraint.nominal_kw and not self.is_metered)
-
     def _measured_at(self, branch_id: str) -> list[tuple[Constraint, ConstraintState]]:
-        return [
-            (each, self.state.constraints[each.name])
-            for each in self.constraints
-            if each.branch_id == branch_id
-        ]
+        states = self.state.constraints
+        return [(each, states[each.name]) for each in self.constraints if each.branch_id == branch_id]
 
     def _flow(self, now_s: float, constraint: Constraint) -> Flow | None:
         return self.state.source(constraint, self.is_metered).flow(now_s, constraint)
-
-    def _unsummed_s(self, now_s: float, constraint: Constraint) -> float:
-        last = self.state.sums[constraint.branch_id].reading
-        return now_s - (last.taken_s if last else self._began_s)

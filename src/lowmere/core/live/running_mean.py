@@ -1,7 +1,7 @@
 """The quarter-hour in progress: its mean so far, and where that ends if the flow stays as it is.
 
 A cap is on a quarter-hour's mean, so a reading under the cap is no good news after a surge. Time with no
-reading is left out here, unless the meters recall it. `constraint.with_gap` allows for the rest.
+reading is left out here, unless the meters backfill it. `constraint_log.with_gap` allows for the rest.
 """
 
 from typing import NamedTuple

@@ -113,7 +113,7 @@ class LiveFeeder:
         )
         for meter_id, measured_s, kw in readings:
             controller.read(now_s, meter_id, measured_s, kw)
-        is_due = self.is_steered and (is_draw or controller.is_due(now_s))
+        is_due = self.is_steered and controller.is_due(now_s)
         decisions = controller.decisions(now_s, is_linked) if is_due else ()
         for receiver, (recipients, decision) in zip(self._receivers, decisions, strict=False):
             receiver.take(now_s, signal_of(decision, 0, now_s))

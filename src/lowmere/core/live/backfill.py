@@ -71,7 +71,7 @@ class PastReadings:
         return covered_s, total / covered_s if covered_s else 0.0
 
 
-class Recall(Struct, dict=True, omit_defaults=True):
+class MeterBackfill(Struct, dict=True, omit_defaults=True):
     """The owner's side: which meters to ask, and what they have answered since the last gap."""
 
     metered_since_s: float | None = None  # No sum of draws has been taken since.
