@@ -219,6 +219,11 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
         return counts
 
     @property
+    def uncurtailed_kw(self) -> float:
+        """The summed export connections of the sites that are listed with nothing to limit their solar."""
+        return sum(site.connection_kw[1] for site in self.sites if not (site.installed and site.curtails))
+
+    @property
     def uninstalled_kw(self) -> float:
         """The most that the uninstalled sites draw together: the operator's figure, or their connections."""
         each_kw = [site.connection_kw[0] for site in self.sites if not site.installed]

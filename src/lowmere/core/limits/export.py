@@ -41,12 +41,7 @@ def export_share(feeder: Feeder) -> float | None:
     if feeder.export_cap_kw is None:
         return None
     listed_kw = sum(site.connection_kw[1] for site in feeder.installed_sites if site.curtails)
-    return _part(SHARED * feeder.export_cap_kw - uncurtailed_kw(feeder), listed_kw)
-
-
-def uncurtailed_kw(feeder: Feeder) -> float:
-    """The summed export connections of the sites that are listed with nothing to limit their solar."""
-    return sum(site.connection_kw[1] for site in feeder.sites if not (site.installed and site.curtails))
+    return _part(SHARED * feeder.export_cap_kw - feeder.uncurtailed_kw, listed_kw)
 
 
 def hidden_export_kw(feeder: Feeder, farms: FarmBounds) -> float:
@@ -272,7 +267,7 @@ def _needs(feeder: Feeder, state: CheckState) -> list[tuple[str, Floats, Floats]
 
 
 def _shared_kw(feeder: Feeder, state: CheckState) -> float:
-    unlimited_kw = uncurtailed_kw(feeder) + sum(_unproved_kw(feeder, state).values())
+    unlimited_kw = feeder.uncurtailed_kw + sum(_unproved_kw(feeder, state).values())
     return SHARED * (feeder.export_cap_kw or 0.0) - unlimited_kw
 
 

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 
 from lowmere.core.grid.site import MAX_BRANCHES, SHARE_ROUNDING, UNSTATED_KW, Feeder
-from lowmere.core.limits.export import uncurtailed_kw
 from lowmere.core.secagg.keepers import MIN_SUM
 
 
@@ -39,10 +38,10 @@ def layout_problem(feeder: Feeder) -> str | None:
             f"branches' would expose them. Leave none or at least {MIN_SUM} outside the branches"
         )
     is_stated = all(site.export_kw < UNSTATED_KW for site in feeder.sites)
-    if feeder.export_cap_kw is not None and is_stated and uncurtailed_kw(feeder) > feeder.export_cap_kw:
+    if feeder.export_cap_kw is not None and is_stated and feeder.uncurtailed_kw > feeder.export_cap_kw:
         return (
             f"the sites of {name} that can't curtail or are not installed may export "
-            f"{uncurtailed_kw(feeder):.10g} kW, over its export cap of {feeder.export_cap_kw:.10g} kW. "
+            f"{feeder.uncurtailed_kw:.10g} kW, over its export cap of {feeder.export_cap_kw:.10g} kW. "
             "List their true export_kw, which is 0 for a site that generates nothing"
         )
     return None

@@ -18,7 +18,6 @@ from lowmere.core.grid.cap_schedule import CapSchedule, CapSpan, Direction, Targ
 from lowmere.core.grid.plausibility import Doubt
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit
-from lowmere.core.limits.export import uncurtailed_kw
 
 AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
 
@@ -139,7 +138,7 @@ def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> Iterat
     """A branch's cap on export, less what nothing can limit, as a limit for each farm that curtails."""
     branch = replace(feeder, sites=tuple(site for site in feeder.sites if site.branch_id == branch_id))
     sites = [site for site in branch.installed_sites if site.curtails and site.connection_kw[1] and spans]
-    whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), uncurtailed_kw(branch)
+    whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), branch.uncurtailed_kw
     for site in sites:
         part = site.connection_kw[1] / whole_kw
         own = ((start, end, part * max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)

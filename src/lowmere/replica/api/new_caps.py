@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.plausibility import Doubt, temporary_cap_doubts
 from lowmere.core.grid.site import Feeder, Site
-from lowmere.core.limits.export import uncurtailed_kw
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.errors import UserError
 from lowmere.replica.api.routes import NotFound
@@ -98,7 +97,7 @@ def doubts(new: NewTemporaryCap, feeder: Feeder, software: Mapping[str, str]) ->
     field = "site_id" if new.site_id else "branch_id"
     if new.direction == "import" and not sites[0].installed:
         yield Doubt(field, f"{new.site_id} has no controller yet, so nothing holds its limit.")
-    if new.direction == "export" and (kw := uncurtailed_kw(replace(feeder, sites=sites))) > min(new.caps_kw):
+    if new.direction == "export" and (kw := replace(feeder, sites=sites).uncurtailed_kw) > min(new.caps_kw):
         sentence = f"sites that are listed as not curtailing, or not installed, may export {kw:g} kW there."
         yield Doubt(field, sentence)
     for site in sites:
