@@ -24,9 +24,9 @@ The export part can't be there at night, but nothing that the owner holds shows 
 
 The same check found that a meter's "over the cap" made the whole sum count as sure. After 200 s at 102%, that paged for the rest of a quarter-hour whose mean was under 98%. The floors now stay unsure down to the cap. Test: `tests/live_loop/test_checking_meters.py`.
 
-## Asking the farms
+## Asking the farms: built, and undone
 
-That cost was a wrong answer: a true overload of 115% got no alarm and no discharge, and one study stayed at 121%. Test: `tests/live_loop/test_lifts.py`.
+A true overload of 115% got no alarm and no discharge, and one study stayed at 121%. Commit ba60ef3f mended that, and was reverted because it broke P5.
 
 | how to narrow the lift | why not |
 |---|---|
@@ -34,12 +34,14 @@ That cost was a wrong answer: a true overload of 115% got no alarm and no discha
 | A second masked sum, of the lifts | With one large farm, that sum is its draw |
 | Each farm states its lift in steps | A step of 5% of the cap gives a large farm's draw to within that, for as long as the sum is over the cap |
 | Each farm says only whether it is under its floor | An overload stays hidden while that farm draws just under it, which can be a quarter of the cap |
-| **Each says whether it reaches its floor, its floor less its part of the excess, or zero** | Chosen |
+| **Each says whether it reaches its floor, its floor less its part of the excess, or zero** | Built |
 
-The owner asks only while the sum is over the cap, or while batteries discharge. With one large farm, the middle answer is "the feeder is truly over its cap", which a checking meter already tells. While the feeder is under its cap, that farm's answer is the same whatever it imports. At the moment when the true draw crosses the cap, its draw is given away, as by any true alarm. A farm that lies can only do what it could by a false report.
+In it, the owner asks only while the sum is over the cap, or while batteries discharge. With one large farm, the middle answer is "the feeder is truly over its cap", which a checking meter already tells. While the feeder is under its cap, that farm's answer is the same whatever it imports. At the moment when the true draw crosses the cap, its draw is given away, as by any true alarm. A farm that lies can only do what it could by a false report.
 
 Three proofs in a row start discharge, as two meters' do. Steering the true draw exactly to the cap would leave the lift to be read off the sum. So the overload is taken to be a quarter of the cap larger than was shown, and is tested again after 15 minutes.
 
 In the model, with one large farm at 0 to 370 kW and steps to 106, 115 and 140% of the cap, the draw was never over 103% for more than 60 s, and no mean passed the cap. At a true 93% nothing paged or discharged, beside one large farm or two.
 
-**Left.** The excess is shared among large farms by their floors. One that is under its part counts at its whole floor, so with two under their floors at once, an overload within their draws can stay unproved. So can one within the hidden export of a farm that is exporting. Farms of 0.6.0 are not asked.
+On the real programs, twelve farms at 115% were brought to 97% of the cap. With two large farms under their floors at once, an overload within their draws could stay unproved.
+
+**Why it was undone.** A farm compared its live draw, in the clear, with levels that the owner picked. An owner could bisect that draw, and an honest one learned it at the crossing. P5 allows nothing per interval in a farm's message unmasked, and it wins over an alarm. So an overload within the floors again only stops charging, and one feeder meter is the way to get the alarm.

@@ -29,7 +29,6 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.core.live.record import Handover
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.messages import Level
 from lowmere.core.protocol.signal import COMMAND_LIFE_S
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
@@ -48,7 +47,6 @@ class FeederModel:
     """By default load is 65% of the cap, fallback allowances add 20%, and awards would take it to 115%."""
 
     overruled = ()
-    answers_levels = True  # Farms of the last release do not.
     worst_day_kw = None  # of all farms together, if an hourly sum has shown it
 
     def __init__(
@@ -84,7 +82,6 @@ class FeederModel:
         self.usual_rise = 1.0  # a farm's declared peak, over the load that it had at first
         self.has_owner, self.response_s, self.losses = True, response_s, 0.0
         self.draws_kw, self.charged_kw, self.caps_kw, self.told = [], [], [], set()
-        self.levels = []  # that farms have said that their draws reach
         self.power_kw, self.decision, self.decided_s = np.zeros(farms), None, -math.inf
         self._usual_kw, self._states = self.load_kw.copy(), new_states(farms)
         self._heard = np.tile(np.array(NO_SIGNAL, float), (farms, 1))
@@ -202,10 +199,6 @@ class FeederModel:
         self.live.read_sum(self.now_s, reading)
         if ranges.quantity == Quantity.DRAW:
             self._signal()
-            for site_id, levels_kw in self.live.levels_to_ask(self.now_s).items():
-                if np.isfinite(draw_kw := kw[self.live.site_ids.index(site_id)]) and self.answers_levels:
-                    self.levels.append(Level.reached(levels_kw, draw_kw).kw)
-                    self.live.read_level(self.now_s, site_id, self.levels[-1])
             for spoil in self.meters.values():  # A lone meter's program keeps its reading to itself.
                 if (kw := spoil(self.draws_kw[-1])) is not None:
                     self.live.read_excess(self.now_s, Answer(max(kw - reading.total_kw, 0.0)))

@@ -200,9 +200,8 @@ def test_a_new_owner_holds_no_charging_back_for_what_absent_farms_could_have_dra
 
 
 def beside_a_large_farm(**options):
-    """It runs the last release, so only the meters can tell its floor from load."""
     feeder = Checked(500.0, **options)
-    feeder.import_kw[0], feeder.answers_levels = 400.0, False
+    feeder.import_kw[0] = 400.0
     feeder.change_owner().run(300)
     return feeder
 

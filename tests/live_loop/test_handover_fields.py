@@ -49,7 +49,6 @@ NOT_SAVED = {
         GainCheck: _battery_kw _last _level _test
         IntervalMeans: _last_s _last _last_cap_kw
         LatestSums: *
-        Lifts: _answers _excess_kw _most_kw _ruled_out_kw _proofs
         MeterLag: _sums _meter_kw
         MeterBackfill: _asked _asked_s _answers _read_s _interval
         _Test: *

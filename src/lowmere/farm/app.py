@@ -134,7 +134,7 @@ class FarmApp:
             if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
                 flags = faults.update(troubled, HEALTH_EVERY_S)
                 self.round_client.link.report(
-                    HealthReport(software, flags, self.loop.battery.response.reported_s, answers_levels=True)
+                    HealthReport(software, flags, self.loop.battery.response.reported_s)
                 )
 
     async def follow_switch(self) -> None:

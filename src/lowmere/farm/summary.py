@@ -21,7 +21,6 @@ MESSAGE_MEANINGS = {
     "MaskedShare": "its load, bids, plan and saving, masked so that only the feeder's sum can be read",
     "Sketch": "as a keeper, its part in checking other farms' proofs",
     "MaskTotal": "as a keeper, the sum of other farms' masks",
-    "Level": "while the live sum is over a cap: whether its draw is under the least that it can report",
     "Ack": "that it has saved a round's outcome",
     "SiteConfigAck": "that it has saved a changed share, battery or connection",
     "Renew": "its name and public key, to renew its certificate or get one for a new key",

@@ -11,7 +11,6 @@ from lowmere.core.live.checking_meters import CheckingMeters, tolerated_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export_meters import UnlistedExport
 from lowmere.core.live.ledger import Ledger, rounding_s
-from lowmere.core.live.lifts import Lifts
 from lowmere.core.live.means import NOISE_SIGMAS, Flow
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
 from lowmere.core.live.regulator import Measurement
@@ -25,7 +24,6 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
 
     checking: CheckingMeters = field(default_factory=CheckingMeters)
     backfill: MeterBackfill = field(default_factory=MeterBackfill)
-    lifts: Lifts = field(default_factory=Lifts)
     unlisted: dict[str, UnlistedExport] = {}  # by checking meter
 
     def __post_init__(self) -> None:
@@ -48,7 +46,6 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         self.checking.note_question(reading.taken_s)
         seen = self._import(now_s, reading, on_import, ledger, response_s)
         draw, export = on_import.sums.flows(reading, seen, on_import.cap_kw(now_s))
-        draw = self.lifts.narrowed(now_s, on_import.sums, reading, draw, on_import.cap_kw(now_s))
         self.flows = {1: draw, -1: export}
 
     def fresh(self, now_s: float, quantity: Quantity = Quantity.DRAW) -> SumReading | None:
@@ -76,7 +73,6 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
             return None
         if not (exporters := constraint.exporters):
             seen = self._import(now_s, reading, constraint, ledger, response_s)
-            seen = seen._replace(unsure_kw=seen.unsure_kw - self.lifts.load_kw(now_s))
             return self.checking.judged(now_s, seen, constraint.cap_kw(now_s))
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         seen = exporters.measure(reading, slot_at(now_s), ledger, counted_s)

@@ -1,8 +1,9 @@
 """What a live sum of draws says of its feeder: the draw, and the reserve for all that the sum can't see.
 
 A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
-under its floor raises the sum. So the part of the sum that floors can have added is unsure: it stops
-charging, but causes no discharge or alarm. `lifts.py` narrows it, once the sum is over its cap.
+under its floor raises the sum. Anything that could separate that from load would show the farm's draw. So the
+part of the sum that floors can have added is unsure: it stops charging, but causes no discharge or alarm.
+journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md has the trials.
 """
 
 import numpy as np
@@ -65,14 +66,10 @@ class FarmsSum:
             self._reserved = key, found._asdict(), bounds.import_kw - is_by_farm * bounds.bound_kw[:, slot]
         return dict(self._reserved[1]), self._reserved[2]
 
-    def lifts_kw(self, reading: SumReading, drawn_kw: Floats | float = -np.inf) -> Floats:
-        """By farm that is present, the most that its floor has added, if it draws at least `drawn_kw`."""
-        floors_kw = (reading.least_kw - np.maximum(self._lowest_kw, drawn_kw)).clip(0)
-        lifts_kw: Floats = (1 + self.bounds.losses) * floors_kw * ~reading.absent
-        return lifts_kw
-
     def _lifted_kw(self, reading: SumReading) -> float:
-        return float(self.lifts_kw(reading).sum())
+        """The most that floors can have added to the reports of the farms that are present."""
+        floors_kw = (reading.least_kw - self._lowest_kw).clip(0)
+        return (1 + self.bounds.losses) * float(floors_kw @ ~reading.absent)
 
     def flows(self, reading: SumReading, seen: Measurement, cap_kw: float) -> tuple[Flow, Flow]:
         """The import and the export that a sum stands for, given what `measure` made of it.

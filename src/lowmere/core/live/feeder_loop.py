@@ -193,11 +193,6 @@ class FeederLoop:
                 told = summed.checking.checked(now_s, Flow(0.0, each.possible), each.cap_kw(now_s), each.side)
                 own.log.note_with_no_sum(now_s, each, told, self._clock)
 
-    def read_level(self, now_s: float, site_id: str, level_kw: float | None) -> None:
-        """Take a farm's answer to one of `levels_to_ask`."""
-        for summed in self.state.sums.values():
-            summed.lifts.read(now_s, site_id, level_kw)
-
     def _note_time(self, now_s: float) -> None:
         if now_s < self._known_s:
             self._restart(now_s)
@@ -273,16 +268,6 @@ class FeederLoop:
                 least_kw = summed.flows[1].bounds_alone.least
                 asked = summed.checking.about_sum(now_s, self._question(now_s, each), sent.seen, least_kw)
                 yield asked, summed.reading.total_kw
-
-    def levels_to_ask(self, now_s: float) -> dict[str, tuple[float, ...]]:
-        """By farm whose floor may be what takes a fresh sum over its cap: the levels to ask it about."""
-        asked: dict[str, tuple[float, ...]] = {}
-        for each in self._imports:
-            summed, own = self.state.sums[each.branch_id], self.state.constraints[each.name]
-            if reading := summed.fresh(now_s):
-                for site_id, kws in summed.lifts.questions(each.sums, reading, own.regulator.is_discharging):
-                    asked[site_id] = tuple(sorted({*kws, *asked.get(site_id, ())}, reverse=True))
-        return asked
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:
         """For the head and each branch whose sums have stopped: whether its meters read over a cap."""

@@ -150,7 +150,6 @@ class HealthReport(Message, frozen=True):
     faults: Annotated[tuple[Fault, ...], Meta(max_length=len(FAULTS))]
     # That its battery takes to answer a setpoint: 0 if it is not being steered, None if it has yet to answer.
     response_s: Annotated[int, Meta(ge=0, le=int(MAX_RESPONSE_S), multiple_of=RESPONSE_STEP_S)] | None = 0
-    answers_levels: bool = False  # It knows `AskLevel`, as no farm of the last release does.
 
 
 # Enrolment.
@@ -347,23 +346,6 @@ class Absence(Message, frozen=True):
     end_s: Annotated[float, Meta(ge=0, le=2**40)]
 
 
-class AskLevel(Message, frozen=True):
-    """Asks a farm whose floor may be what takes the live sum over a cap. See `core/live/lifts.py`."""
-
-    levels_kw: Annotated[tuple[float, ...], Meta(max_length=4)]  # three for its feeder, and one for a branch
-
-
-class Level(Message, frozen=True):
-    """The highest of those levels that the farm's draw reaches; None if it reaches none."""
-
-    kw: Annotated[float, Meta(ge=-1e9, le=1e9)] | None
-
-    @classmethod
-    def reached(cls, levels_kw: tuple[float, ...], draw_kw: float) -> "Level":
-        """The answer of a farm with this draw."""
-        return cls(max((kw for kw in levels_kw if kw <= draw_kw), default=None))
-
-
 class Ack(Message, frozen=True):
     """The outcome of this round, and so this version, is on the farm's disk."""
 
@@ -384,7 +366,6 @@ FromFarm = (
     | SiteConfigAck
     | Ping
     | HealthReport
-    | Level
     | Update
     | MaskedShare
     | Sketch
@@ -408,7 +389,6 @@ Instruction = (
     | Signal
     | NewRoundInputs
     | Absence
-    | AskLevel
 )
 ToFarm = (
     Welcome

@@ -38,11 +38,6 @@ SENT_GROUPS = (
         ("Report",),
     ),
     SentGroup(
-        "Answers in an overload",
-        "while the feeder seems to be over its cap: which of a few levels a large farm's draw reaches",
-        ("Level",),
-    ),
-    SentGroup(
         "Help with the masks",
         "random numbers with which farms hide and check each other's figures; no reading of this farm",
         ("Stock", "Sketch", "StockSketch", "MaskTotal", "TickAnswer"),

@@ -22,7 +22,7 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import RoundChecked, RoundNews
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.live_sum.absences import Absences
-from lowmere.core.protocol.messages import Absence, Level, Pong
+from lowmere.core.protocol.messages import Absence, Pong
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from lowmere.core.protocol.signal import SignalReceiver, signal_of
 from lowmere.core.secagg.live.values import PlainSum, Quantity, SumReading
@@ -120,9 +120,6 @@ class LiveFeeder:
             if receiver.needs_sync(now_s):
                 receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[recipients & self._can_hear[step]] = receiver.held
-        for site_id, levels_kw in controller.levels_to_ask(now_s).items() if is_draw and summed else ():
-            if np.isfinite(draw_kw := reports_kw[controller.site_ids.index(site_id)]):
-                controller.read_level(now_s, site_id, Level.reached(levels_kw, draw_kw).kw)
         if is_draw and summed and controller.meters_branch:
             self._compare(now_s, summed, readings, rows)
         return controller.status(now_s)

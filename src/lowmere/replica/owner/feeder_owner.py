@@ -17,7 +17,6 @@ from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
-    Level,
     Open,
     Ping,
     Pong,
@@ -244,10 +243,6 @@ class Owner:
             case HealthReport():
                 self.new_reports[site_id] = message
                 self.feedback.responses.report(site_id, message.response_s)
-                self.live_sum.answers_levels[site_id] = message.answers_levels
-                return
-            case Level():
-                self.feedback.read_level(self._clock.now_s(), site_id, message.kw)
                 return
             case Rejected():
                 machine.reject(site_id, message)

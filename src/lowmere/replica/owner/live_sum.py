@@ -17,7 +17,7 @@ from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import SumPlan
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.protocol.messages import Absence, AskLevel
+from lowmere.core.protocol.messages import Absence
 from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.protocol.relay.machine import LOCAL
 from lowmere.core.protocol.relay.messages import LiveFromRelay
@@ -53,7 +53,6 @@ class LiveSum:
         self.absences, self._has_summed = Absences(), asyncio.Event()
         self._feedback, self._tell_meters = feedback, tell_meters
         self._compared: dict[str, tuple[Compare, float | None]] = {}  # by branch: a question, and its sum
-        self.answers_levels: dict[str, bool] = {}  # by farm, as in its `HealthReport`
         self._asked_s = -math.inf  # when it last looked for meters that have no sum to check
         self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
         self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
@@ -183,9 +182,6 @@ class LiveSum:
             for question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
                 self._compared[question.branch_id] = (compare := Compare(*question)), total_kw
                 self._tell_meters(compare)
-            for site_id, levels_kw in self._feedback.levels_to_ask(self._clock.now_s()).items():
-                if self.answers_levels.get(site_id) and (connection := self._connections.get(site_id)):
-                    connection.write(frame(AskLevel(levels_kw)))
 
     def _ask_with_no_sum(self, now_s: float) -> None:
         if self._asked_s <= now_s < self._asked_s + TICK_S:

@@ -14,12 +14,10 @@ from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import (
     Absence,
-    AskLevel,
     Check,
     FallBack,
     Instruction,
     KeyExchange,
-    Level,
     NewRoundInputs,
     Open,
     Query,
@@ -117,9 +115,6 @@ class FarmMachine:
                     self.battery.history.assume_no_less_than_for(self.trust.sized_site)
                     self._note_if_outgrown()
                     return reaction
-                case AskLevel():
-                    sample = self.live.read_kw(moment.uptime_s)
-                    return Reaction(reply=Level.reached(message.levels_kw, sample[0]) if sample else None)
                 case SignedReplicaList():
                     return self._take_list(moment, message)
                 case _:
