@@ -154,3 +154,12 @@ def test_a_nonce_earns_three_signals_and_a_farm_renews_it_before_they_run_out(ch
         chain.signal(now_s)
         assert chain.farm.hear(now_s, chain.replies()[-1]) and chain.farm.receiver.held.issued_s == now_s
         chain.carry(now_s, chain.farm.machine.outbox())
+
+
+def test_every_replica_that_runs_tells_a_farm_its_lists_number_with_no_owner(chain):
+    chain.books["c"].list_number = 7
+    chain.farm.machine.ask_for_lists(30)
+    for path, data in chain.farm.machine.outbox():
+        if path.address != "e":
+            chain.farm.hear(30, chain.books[path.address].take(30, data, path, False))
+    assert chain.farm.machine.list_numbers == {"a": 0, "b": 0, "c": 7, "d": 0}

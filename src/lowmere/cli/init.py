@@ -117,6 +117,7 @@ def init(
     configs = {each.name: str(folder / "replicas" / each.name / "replica.toml") for each in servers}
     places = "\n".join(
         f"       {folder}/replicas/{each.name} to {each.host}, ports {each.port} to {each.last_port}"
+        f", and UDP too from {each.farm_port}"
         for each in servers
     )
     warnings = "".join(

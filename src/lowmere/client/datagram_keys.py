@@ -27,7 +27,7 @@ class DatagramKeys:
 
     def __init__(self, listed: ReplicaListCache, holder: bytes, folder: Path | None = None) -> None:
         """`holder` is anything that changes with the farm's own keys."""
-        self._listed, self._holder, self._path = listed, holder, folder / FILE_NAME if folder else None
+        self.listed, self._holder, self._path = listed, holder, folder / FILE_NAME if folder else None
         self.write: Callable[[Path, bytes], None] = partial(write_atomically, mode=0o600)
         self.on_change: Callable[[], None] = lambda: None
         self.by_address = self._of_listed(self._load())
@@ -44,7 +44,7 @@ class DatagramKeys:
         self._keep({})
 
     def _of_listed(self, by_address: dict[str, DatagramAccess]) -> dict[str, DatagramAccess]:
-        return {address: each for address, each in by_address.items() if self._listed.name_of(each.replica)}
+        return {address: each for address, each in by_address.items() if self.listed.name_of(each.replica)}
 
     def _keep(self, by_address: dict[str, DatagramAccess]) -> None:
         if (by_address := self._of_listed(by_address)) == self.by_address:

@@ -26,6 +26,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.runtime import udp
 
 KNOCK_AFTER_S = TICK_S + 1  # from a report, if no other has followed it
+ANSWER_S = 2.0  # for a replica to say which list it has
 FETCH_WITHIN_S = 40.0  # Each missing key is fetched at a random time within this, one after another.
 FETCH_AGAIN_S = 600.0  # from a replica that gave none
 
@@ -48,6 +49,7 @@ class TickClient:
         self.is_running = False
         # Awaited before each message is first sent, with the address of the session's relay.
         self.record: Callable[[str, TickFromFarm], Awaitable[object]] | None = None
+        self.open_udp = udp.client  # A simulation may give its own.
         self._send_udp: Callable[[str, int, bytes], None] | None = None
         self._unsent: deque[tuple[TickFromFarm, Path | None]] = deque()  # with the path of its question
         self._knock_s = -math.inf
@@ -80,17 +82,46 @@ class TickClient:
         """Send what is due, until cancelled."""
         self.is_running = True
         try:
-            with udp.client(self.received) as self._send_udp:
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._keep_fetching_keys())
-                    while True:
-                        await self.send_due()
-                        due_s = min(self._knock_s, self.machine.retries.due_s)
-                        with contextlib.suppress(TimeoutError):
-                            async with asyncio.timeout(due_s - self._uptime_s()):
-                                await self._has_work.wait()
+            with self.open_udp(self.received) as self._send_udp:
+                while True:
+                    await self.send_due()
+                    due_s = min(self._knock_s, self.machine.retries.due_s)
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(due_s - self._uptime_s()):
+                            await self._has_work.wait()
         finally:
             self.is_running, self._send_udp = False, None
+
+    async def keep_fetching_keys(self) -> NoReturn:
+        """Fetch the other replicas' keys, but only while all is well, since each takes a handshake."""
+        chance, asked_s = random.Random(), dict[str, float]()
+        while True:
+            await asyncio.sleep(chance.uniform(0, FETCH_WITHIN_S))
+            now_s, known = self._uptime_s(), self._session.addresses.all()
+            missing = [
+                address
+                for address in known
+                if address not in self.keys.by_address
+                and now_s > asked_s.get(address, -math.inf) + FETCH_AGAIN_S
+            ]
+            if missing and self._session.owner and self.is_answered:
+                asked_s[address := chance.choice(missing)] = now_s
+                await self._visit(address)
+
+    async def keep_asking_for_lists(self, every_s: float) -> NoReturn:
+        """Ask every replica for its list now and then, since a revoked one would never pass on the news.
+
+        A datagram asks for its number. Only a replica that has a higher one, or doesn't say, is connected to.
+        """
+        chance = random.Random()
+        while True:
+            await asyncio.sleep(every_s * chance.uniform(0.5, 1))
+            self.machine.ask_for_lists(self._uptime_s())
+            self._flush()
+            await asyncio.sleep(ANSWER_S)
+            ours, theirs = self.keys.listed.replicas.number, self.machine.list_numbers
+            ahead = (each for each in self._session.addresses.all() if theirs.get(each, math.inf) > ours)
+            await asyncio.gather(*map(self._visit, ahead))
 
     async def send_due(self) -> None:
         """Send what has been given to `send`, and any knock or retry that is due."""
@@ -142,19 +173,7 @@ class TickClient:
             elif self._send_udp and (access := self.keys.by_address.get(path.address)):
                 self._send_udp(access.ip, access.port, data)
 
-    async def _keep_fetching_keys(self) -> NoReturn:
-        """Only while all is well, since each takes a handshake."""
-        chance, asked_s = random.Random(), dict[str, float]()
-        while True:
-            await asyncio.sleep(chance.uniform(0, FETCH_WITHIN_S))
-            now_s, known = self._uptime_s(), self._session.addresses.all()
-            missing = [
-                address
-                for address in known
-                if address not in self.keys.by_address
-                and now_s > asked_s.get(address, -math.inf) + FETCH_AGAIN_S
-            ]
-            if missing and self._session.owner and self.is_answered:
-                asked_s[address := chance.choice(missing)] = now_s
-                with contextlib.suppress(OSError):
-                    self.keys.learn(address, await self._session.datagram_access(address))
+    async def _visit(self, address: str) -> None:
+        """Connect to a replica, which gives its list and its keys, and hang up."""
+        with contextlib.suppress(OSError):
+            self.keys.learn(address, await self._session.datagram_access(address))

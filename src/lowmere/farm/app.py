@@ -39,7 +39,6 @@ from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
 from lowmere.farm.weather import keep_forecasting
 from lowmere.runtime.clock import INTERVAL_S, Clock
-from lowmere.runtime.pki.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
 ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left
@@ -95,10 +94,7 @@ class FarmApp:
                 renewing = link.addresses, self._renewal, rotator.writer.run
                 tasks.create_task(keep_renewed(self._config.tls, self._tls, *renewing))
                 tasks.create_task(self.loop.run())
-                addresses = link.addresses.all
-                tasks.create_task(
-                    keep_asking_for_lists(addresses, self._tls, self._list_cache, ASK_FOR_LISTS_S)
-                )
+                tasks.create_task(self.round_client.ticks.keep_asking_for_lists(ASK_FOR_LISTS_S))
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._writer.keep_writing())
                 tasks.create_task(self.keep_reporting_health())

@@ -163,6 +163,7 @@ class RoundClient:
         self.allow_repeats()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.ticks.run())
+            tasks.create_task(self.ticks.keep_fetching_keys())
             while True:
                 # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
                 await asyncio.sleep(min(self.machine.live.repeat_due_s - self._clock.uptime_s(), TICK_S))

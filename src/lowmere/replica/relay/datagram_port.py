@@ -54,10 +54,16 @@ class DatagramPort:
         name = farm_name(self._cluster_key, site_id, fingerprint)
         return {KEY_HEADER: key_as_text(farm_key(self._secret, name))}
 
+    def follow_list(self, number: int) -> None:
+        """Tell the farms that ask of this replica list."""
+        self._book.list_number = number
+
     def take(self, data: bytes, sender: udp.Source | PeerSocket) -> None:
         """Take a datagram, from either transport."""
         taken = self._book.take(self._uptime_s(), data, sender, not isinstance(sender, udp.Source))
-        if taken and taken[0] in self._owners:
+        if isinstance(taken, bytes):
+            _send(sender, taken)
+        elif taken and taken[0] in self._owners:
             if not self._waiting:
                 asyncio.get_running_loop().call_soon(self.flush)
             self._waiting.setdefault(taken[0], []).append(taken[1])
@@ -75,10 +81,7 @@ class DatagramPort:
             self._route(message.feeder_id)
         elif self._owners.get(message.feeder_id) == (link, message.fence):
             for sender, data in self._book.seal(message):
-                if isinstance(sender, udp.Source):
-                    sender.send(data)
-                else:
-                    sender.write(frame(Sealed(data)))
+                _send(sender, data)
 
     def keep_only(self, link: Link, fences: Mapping[str, int]) -> None:
         """Forget a worker's claims, but for these. Their feeders' names and reports stay."""
@@ -113,3 +116,10 @@ class DatagramPort:
             for feeder_id in feeder_ids or [""]:
                 await asyncio.sleep(SWEEP_S / max(len(feeder_ids), 1))
                 self._book.forget_idle(self._uptime_s(), feeder_id)
+
+
+def _send(sender: udp.Source | PeerSocket, data: bytes) -> None:
+    if isinstance(sender, udp.Source):
+        sender.send(data)
+    else:
+        sender.write(frame(Sealed(data)))

@@ -142,7 +142,7 @@ class Relay:
         """Follow the replica list, and send away farms whose owner can't be reached from here."""
         while True:
             await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
-            self._kept.refresh()
+            self.datagrams.follow_list(self._kept.refresh().number)
             farms = sum(len(feeder.farms) for feeder in self._feeders.values())
             self._pong = frame(Pong(rest_s=farms // PINGS_PER_S))
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())

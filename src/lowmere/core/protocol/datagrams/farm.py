@@ -19,6 +19,7 @@ from lowmere.core.protocol.datagrams.messages import (
     SIGNALS_PER_NONCE,
     STAMP_BYTES,
     WAIT_STEP_S,
+    Kind,
     receipt_of,
 )
 from lowmere.core.protocol.datagrams.retries import Path, Retries
@@ -35,12 +36,13 @@ class _Request:
     nonce: bytes
     sent_s: float
     path: Path
+    kind: Kind
     signals: int = 0  # that have answered it
 
 
 class _Report(NamedTuple):
     payload: bytes = b""
-    is_kept: bool = False
+    kind: Kind = Kind.PASSED_ON
     made_s: float = math.inf
     first_nonce: bytes = b""
 
@@ -66,6 +68,7 @@ class FarmDatagrams:
         self._signal: Signal | None = None  # the newest
         self._signalled_s = -math.inf
         self._pong = Pong()
+        self.list_numbers: dict[str, int] = {}  # by address: the answers to `ask_for_lists`
         self._outbox: list[tuple[Path, bytes]] = []
 
     def outbox(self) -> list[tuple[Path, bytes]]:
@@ -86,7 +89,8 @@ class FarmDatagrams:
 
     def report(self, now_s: float, payload: bytes, *, is_kept: bool) -> None:
         """Send this tick's report, or with no payload a knock. Relays keep the last that `is_kept`."""
-        self._report, self._is_report_heard = _Report(payload, is_kept, now_s, self._nonce()), False
+        kind = Kind.KEPT if is_kept else Kind.PASSED_ON
+        self._report, self._is_report_heard = _Report(payload, kind, now_s, self._nonce()), False
         self._repeat(now_s, self.retries.report(now_s))
 
     def retry(self, now_s: float) -> None:
@@ -99,13 +103,23 @@ class FarmDatagrams:
         self.retries.keeps(now_s)
         self._send(now_s, path, _Report(payload))
 
+    def ask_for_lists(self, now_s: float) -> None:
+        """Ask every replica for the number of its replica list."""
+        self.list_numbers = {}
+        for address in self._sealers:
+            self._send(now_s, Path(address), _Report(kind=Kind.ASKS_FOR_LIST))
+
     def received(self, now_s: float, data: bytes) -> Reply | None:
-        """What a datagram holds; None unless it answers one of ours."""
+        """What a datagram holds; None unless it is an owner's answer to one of ours."""
         request = self._requests.get(hint_in(data))
         if not request or now_s > request.sent_s + ROUTE_LIFE_S:
             return None
         sealer = self._sealers.get(request.path.address)
         if not (contents := sealer and sealer.open_reply(request.nonce, data)):
+            return None
+        stamp = int.from_bytes(contents[:STAMP_BYTES])
+        if request.kind == Kind.ASKS_FOR_LIST:
+            self.list_numbers[request.path.address] = stamp
             return None
         try:
             message = to_farm(contents[STAMP_BYTES:]) if contents[STAMP_BYTES:] else None
@@ -116,8 +130,7 @@ class FarmDatagrams:
         self.retries.heard(now_s, request.path)
         self._is_report_heard |= request.nonce >= self._report.first_nonce
         if isinstance(message, Signal):
-            owners_s = int.from_bytes(contents[:STAMP_BYTES]) / STEPS_PER_S
-            return Reply(request.path, self._take_signal(now_s, request, owners_s, message))
+            return Reply(request.path, self._take_signal(now_s, request, stamp / STEPS_PER_S, message))
         if not message:
             self.retries.answered(now_s, request.path, is_signal=False, is_current=self._is_report_heard)
         return Reply(request.path, (message,) if message else ())
@@ -158,8 +171,8 @@ class FarmDatagrams:
         ):
             del self._requests[hint_of(oldest.nonce)]
         nonce, self._counter = self._nonce(), self._counter + 1
-        self._requests[hint_of(nonce)] = _Request(nonce, now_s, path)
+        self._requests[hint_of(nonce)] = _Request(nonce, now_s, path, report.kind)
         receipt = receipt_of(self._signal) if self._signal else 0
         waited = min(round(max(now_s - report.made_s, 0) / WAIT_STEP_S), 255)
-        contents = REQUEST.pack(receipt, report.is_kept, waited) + report.payload
+        contents = REQUEST.pack(receipt, report.kind, waited) + report.payload
         self._outbox.append((path, sealer.seal_request(nonce, contents)))

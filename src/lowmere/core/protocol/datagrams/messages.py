@@ -5,6 +5,7 @@ asks for replies. An empty one to a farm says that it was heard, and that there 
 """
 
 import struct
+from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -14,9 +15,9 @@ from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, NONCE_BYTES
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import TICK_S
 
-# Before a farm's payload: `receipt_of` its last signal; whether a relay is to keep the payload for a new
-# owner; and for how long the farm has been repeating it, in steps of WAIT_STEP_S.
-REQUEST = struct.Struct("!H?B")
+# Before a farm's payload: `receipt_of` its last signal, the request's `Kind`, and for how long the farm has
+# been repeating it, in steps of WAIT_STEP_S.
+REQUEST = struct.Struct("!HBB")
 WAIT_STEP_S = 0.1
 STAMP_BYTES = 6  # before a reply's payload: the owner's uptime once it had the request, in a signal's steps
 SIGNALS_PER_NONCE = 3
@@ -26,6 +27,14 @@ REORDERING = 32  # A request is dropped once this many later ones have overtaken
 
 Header = Annotated[bytes, Meta(min_length=NAME_BYTES + NONCE_BYTES, max_length=NAME_BYTES + NONCE_BYTES)]
 Stamp = Annotated[int, Meta(ge=0, lt=2 ** (8 * STAMP_BYTES))]
+
+
+class Kind(IntEnum):
+    """What a relay is to do with a request."""
+
+    PASSED_ON = 0
+    KEPT = 1  # for a new owner too
+    ASKS_FOR_LIST = 2  # The relay itself answers, with its replica list's number in place of an uptime.
 
 
 def receipt_of(signal: Signal) -> int:

@@ -16,6 +16,7 @@ from lowmere.core.protocol.datagrams.messages import (
     STAMP_BYTES,
     WAIT_STEP_S,
     Arrival,
+    Kind,
     Replies,
 )
 from lowmere.core.protocol.datagrams.sealing import (
@@ -98,6 +99,7 @@ class ReplyBook(Generic[Sender]):
     def __init__(self, replica_secret: bytes, first_nonce: bytes) -> None:
         """`first_nonce` must be random, since a replica's relays share its keys, and outlive none of them."""
         self._secret, self._nonce = replica_secret, int.from_bytes(first_nonce)
+        self.list_number = 0  # of the replica list that the relay goes by
         self._names: dict[str, bytes] = {}  # joined, by feeder
         self._feeders: dict[bytes, str] = {}  # by name
         self._farms: dict[str, dict[bytes, _Farm[Sender]]] = {}  # that have been heard, by feeder and name
@@ -116,8 +118,11 @@ class ReplyBook(Generic[Sender]):
 
     def take(
         self, now_s: float, data: bytes, sender: Sender, is_over_tls: bool
-    ) -> tuple[str, Arrival] | None:
-        """A datagram's feeder and contents; None if it is junk, forged, repeated or one too many."""
+    ) -> tuple[str, Arrival] | bytes | None:
+        """A datagram's feeder and contents, or our own reply to it.
+
+        None if it is junk, forged, repeated or one too many.
+        """
         name, boot, counter = split_header(header := header_of(data))
         if not header or not (feeder_id := self._feeder_of(name)):
             return None
@@ -128,14 +133,16 @@ class ReplyBook(Generic[Sender]):
         self._farms[feeder_id][name] = farm
         if not (run := farm.boot(now_s, boot)) or not run.admits(now_s, counter):
             return None
+        receipt, kind, waited = REQUEST.unpack_from(contents)
+        if kind == Kind.ASKS_FOR_LIST:
+            return self._reply(farm, header, self.list_number, b"")
         run.requests[header] = _Request(sender)
         if len(run.requests) > REQUESTS_PER_TICK:
             del run.requests[next(iter(run.requests))]
-        receipt, is_kept, waited = REQUEST.unpack_from(contents)
         arrival = Arrival(header, receipt, contents[REQUEST.size :], is_over_tls, waited * WAIT_STEP_S)
         if counter == run.newest:
             run.last = now_s, arrival
-            run.last_report = run.last if is_kept else run.last_report
+            run.last_report = run.last if kind == Kind.KEPT else run.last_report
         return feeder_id, arrival
 
     def seal(self, replies: Replies) -> list[tuple[Sender, bytes]]:
@@ -152,12 +159,7 @@ class ReplyBook(Generic[Sender]):
             else:
                 request.others_left = left = request.others_left - 1
             if left >= 0:
-                self._nonce = (self._nonce + 1) % _NONCES
-                nonce, contents = (
-                    self._nonce.to_bytes(NONCE_BYTES),
-                    stamp.to_bytes(STAMP_BYTES) + replies.payload,
-                )
-                sealed.append((request.sender, farm.sealer.seal_reply(nonce, header[NAME_BYTES:], contents)))
+                sealed.append((request.sender, self._reply(farm, header, stamp, replies.payload)))
         return sealed
 
     def replay(self, now_s: float, feeder_id: str) -> list[Arrival]:
@@ -181,8 +183,13 @@ class ReplyBook(Generic[Sender]):
         """Drop the farms of a feeder that have sent nothing here for KEPT_S."""
         farms = self._farms.get(feeder_id, {})
         for name, farm in list(farms.items()):
-            if not any(run.last and now_s <= run.last[0] + KEPT_S for run in farm.boots.values()):
+            if all(now_s > run.counted_from_s + TICK_S + KEPT_S for run in farm.boots.values()):
                 del farms[name]
+
+    def _reply(self, farm: _Farm[Sender], header: bytes, stamp: int, payload: bytes) -> bytes:
+        self._nonce = (self._nonce + 1) % _NONCES
+        contents = stamp.to_bytes(STAMP_BYTES) + payload
+        return farm.sealer.seal_reply(self._nonce.to_bytes(NONCE_BYTES), header[NAME_BYTES:], contents)
 
     def _feeder_of(self, name: bytes) -> str | None:
         return self._feeders.get(name) or self._feeders.get(with_any_key(name))
