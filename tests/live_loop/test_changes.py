@@ -214,3 +214,14 @@ def test_signals_or_batteries_that_are_slower_than_the_owner_allows_for_release_
     feeder.link_delay_s = link_delay_s
     draws = feeder.run(600) + sum(feeder.status.reserves_kw.values()) / CAP_KW
     assert draws.max() < 1.015 and draws[-300:].mean() > 0.9
+
+
+@pytest.mark.parametrize("has_new_owner", [False, True])
+def test_idle_time_that_a_fast_clock_took_from_the_last_quarter_hour_pays_for_no_surge(has_new_owner):
+    live = FeederModel().live
+    now_s = measure(live, FIRST * 900.0, 100, 0.2) - 100
+    if has_new_owner:
+        last, live = live, FeederModel().live
+        live.inherit(now_s, last.handover(now_s + 100))
+    now_s = measure(live, measure(live, now_s, 50, 1.9), 60, 0.97)
+    assert live.status(now_s).cut > 0

@@ -95,9 +95,9 @@ class Regulator(Struct, omit_defaults=True):
     eased_s: float = math.inf  # since when that has left clear headroom
 
     def catch_up(self, now_s: float, intervals: Intervals) -> None:
-        """Go by how much this interval's flow has passed the aim by another measure, if that is more."""
+        """After a gap or a change of clock: drop all credit, and go by these means if they show more owed."""
         self._turn_to(now_s)
-        # It is called after a gap, for which the last reading earns no credit.
+        self.ahead, self.surely_ahead = max(self.ahead, 0.0), max(self.surely_ahead, 0.0)
         self.over_kw, self.surely_over_kw = max(self.over_kw, 0.0), max(self.surely_over_kw, 0.0)
         if so_far := intervals.get(self.interval):
             aimed_kw = aim_kw(so_far.cap_kw, 0.0, 0.0)
