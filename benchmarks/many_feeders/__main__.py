@@ -157,6 +157,8 @@ async def measure(options: argparse.Namespace, folder: Path) -> None:
         await until_owned(coop, "from then", time.monotonic())
         if "round" in options.parts:
             await first_round(coop, 3 * PATIENCE_S)
+            firsts_s = [await coop.ask("GET", "status", via=number) for number in range(options.replicas)]
+            print(f"  each replica's first status after it: {spread(firsts_s)}")
         if "changes" in options.parts:
             async with costs(coop, "quiet"):
                 await asyncio.sleep(options.for_s)

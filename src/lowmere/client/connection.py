@@ -5,9 +5,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, FarmKey, key_from_text
-from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
+from lowmere.core.protocol.differences import Differences
+from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, Hello, ToFarm, to_farm
 from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
@@ -48,10 +51,15 @@ def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connec
         async with open_websocket(
             address, tls, MAX_COORDINATOR_MESSAGE_BYTES, kept, "/", note_offer
         ) as websocket:
+            differences = Differences()
+
+            def send(message: FromFarm) -> Awaitable[None]:
+                message = replace(message, takes_differences=True) if isinstance(message, Hello) else message
+                return websocket.send_bytes(encode(message))
 
             async def receive() -> ToFarm:
-                return to_farm(await receive_bytes(websocket))
+                return to_farm(differences.whole(await receive_bytes(websocket)))
 
-            yield Connection(lambda message: websocket.send_bytes(encode(message)), receive, *offered)
+            yield Connection(send, receive, *offered)
 
     return dial

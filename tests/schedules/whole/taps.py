@@ -16,6 +16,7 @@ from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import Instruction, to_farm
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.state_file import StateFile
+from lowmere.replica.link.gateway import unframe
 from lowmere.replica.worker.relayed_session import RelayedSession
 from tests.schedules.booted_copy import assert_a_boot_loosens_nothing
 from tests.schedules.history import FarmHeard, FarmSaid, FarmSaved, OwnerSaid, Raised
@@ -63,7 +64,7 @@ def _datagrams_overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]
 def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
     def write(session: RelayedSession, framed: bytes, write=RelayedSession.write) -> None:
         if session.fence and not session.has_ended:
-            message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
+            message = to_farm(unframe(framed))
             record(OwnerSaid(session.fence, session.site_id, message, None))
         write(session, framed)
 

@@ -82,6 +82,7 @@ class Hello(Message, frozen=True):
     boot: Annotated[bytes, Meta(max_length=BOOT_BYTES)] = (
         b""  # in the nonces of its datagrams, if it sends any
     )
+    takes_differences: bool = False  # Its connection does: see differences.py.
 
 
 class Welcome(Message, frozen=True):

@@ -16,6 +16,7 @@ from typing import NamedTuple
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.differences import Difference
 from lowmere.core.protocol.messages import (
     MAX_FARM_MESSAGE_BYTES,
     NAMED_FOR,
@@ -50,7 +51,7 @@ _PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
-def frame(message: ToFarm | ToMeter) -> bytes:
+def frame(message: ToFarm | ToMeter | Difference) -> bytes:
     """A binary WebSocket frame. Made once, it can be written to any number of farms."""
     data = encode(message)
     if len(data) < 126:
@@ -58,6 +59,11 @@ def frame(message: ToFarm | ToMeter) -> bytes:
     if len(data) < 2**16:
         return struct.pack("!BBH", 0x82, 126, len(data)) + data
     return struct.pack("!BBQ", 0x82, 127, len(data)) + data
+
+
+def unframe(framed: bytes) -> bytes:
+    """The encoded message in what `frame` has made."""
+    return framed[{126: 4, 127: 10}.get(framed[1], 2) :]
 
 
 class RateLimitedLog:

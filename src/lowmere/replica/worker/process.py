@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.differences import Differences
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
 from lowmere.core.protocol.replica_list import ReplicaList
@@ -365,6 +366,7 @@ class Worker:
 
     async def _admit(self, session: RelayedSession, hello: Hello) -> bool:
         owner, turn = self._owner_of(session.feeder_id), self._turns
+        session.differences = Differences() if hello.takes_differences else None
 
         def is_ours() -> bool:
             return bool(owner and owner.machine and owner is self._owner_of(session.feeder_id))

@@ -9,9 +9,10 @@ from typing import Protocol, cast
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
+from lowmere.core.protocol.differences import Differences
 from lowmere.core.protocol.messages import FromFarm, Ping, Rejected
 from lowmere.replica.link.batches import ITEM_BYTES, Link
-from lowmere.replica.link.gateway import RateLimitedLog, frame
+from lowmere.replica.link.gateway import RateLimitedLog, frame, unframe
 from lowmere.replica.link.greeting import read_message
 from lowmere.replica.link.messages import Admit, Attach, HangUp
 from lowmere.replica.link.peer import Peer, ShareHolder
@@ -46,6 +47,7 @@ class RelayedSession:
         self.fingerprint = hashlib.sha256(attach.key).digest()
         self.relay, self.has_ended = relay, False
         self._link, self._number, self._key_der, self._bad_peers = link, attach.session, attach.key, bad_peers
+        self.differences: Differences | None = None  # if the farm takes them
         self._listener: Listener | None = None
         self._unread: list[bytes | Rejected] = []
         self._unread_bytes = 0
@@ -60,6 +62,8 @@ class RelayedSession:
         """Send a frame, without waiting."""
         if not self.has_ended:
             self.sent += 1
+            if self.differences and (shorter := self.differences.shorter(unframe(framed))):
+                framed = frame(shorter)
             self._link.write(self._number, framed)
 
     def reject(self, answer: Rejected) -> None:
