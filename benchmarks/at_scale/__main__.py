@@ -22,11 +22,13 @@ from benchmarks.at_scale.replica import run_replica
 from benchmarks.at_scale.report import print_report
 from benchmarks.driver.history import MONTH_DAYS, history_bytes
 from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.protocol.settings import Timings
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
+from lowmere.replica.ownership.placement import deadline_delays_s
 from lowmere.runtime.files import raise_open_file_limit
 from tests.scale_check.figures import Figures
-from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run
+from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
 HISTORY_BYTES_PER_S = 8e6
@@ -99,17 +101,21 @@ def plan_of(given: argparse.Namespace) -> Plan:
         for number, host in enumerate(given.hosts)
     )
     whole = min(math.ceil(WHOLE_PART * farms), MOST_WHOLE_FARMS) if given.whole is None else given.whole
+    round_s = given.round_s or (3600 if given.light else 120)
+    sizes = {feeder_id(number): farms // given.feeders for number in range(given.feeders)}
+    delays_s = deadline_delays_s(sizes, Timings.for_round(round_s).upload_window_s, round_s)
     return Plan(
         farms,
         given.feeders,
         servers,
         given.farm_parts,
         rounds=given.rounds or (1 if given.light else 3),
-        round_s=given.round_s or (3600 if given.light else 120),
+        round_s=round_s,
         chances=Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent),
         seed=given.seed,
         whole_farms=min(whole, farms) if given.light else farms,
         warm_s=given.warm_s or COLD_START_S + COLD_START_S_PER_FARM * farms + QUIET_S,
+        spread_s=math.ceil(max(delays_s.values())),
         history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
         paused=given.pause,

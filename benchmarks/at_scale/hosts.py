@@ -17,6 +17,7 @@ from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, 
 from benchmarks.at_scale.lines import Lines
 from benchmarks.at_scale.sums import SumRecorder
 from lowmere.core.protocol.farm.local import warm_up
+from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
 from lowmere.runtime.clock import WallClock
@@ -76,6 +77,7 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     log_to_stderr(f"farms-{name}", logging.WARNING)
     if kind is LightFarm:  # A real farm waits for its own disk, and not for those of thousands in turn.
         os.fsync = os.fdatasync = lambda descriptor: None
+        ImpatientWriter._await = lambda self, write, patience_s: write()
     gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.
     part, index = map(int, name.split("-"))
     own_host = f"127.1.{part}.{index + 1}" if run.plan.servers[0].host.startswith("127.") else ""

@@ -14,6 +14,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
 - 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
+- 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)

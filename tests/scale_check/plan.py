@@ -35,6 +35,7 @@ class Plan(msgspec.Struct, frozen=True):
     whole_farms: int  # that run the whole controller. The others are light.
     warm_s: float  # from when all farms start until the first round
     history_days: int
+    spread_s: float  # from the first feeder's deadline to the last's
     uplink_mbit_s: float | None = None  # of each farm
     paused: int = 0  # how many replicas stand still: see `Run.pause_s`
     has_operator: bool = False
@@ -57,9 +58,8 @@ class Run:
         self.faults = Faults(plan.seed, plan.chances, meter=MeterErrors(deaf=0.0))
         self.rounds = range(1, plan.rounds + 1)
         self.connect_s, self.start_s = start_s - plan.warm_s, start_s
-        # The last round is followed only until its latest feeder's check must have ended. Deadlines are
-        # spread over half an upload window.
-        last_s = 1.5 * timings.upload_window_s + timings.check_window_s
+        # The last round is followed only until its latest feeder's check must have ended.
+        last_s = timings.upload_window_s + plan.spread_s + timings.check_window_s
         self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
 
     @property

@@ -15,7 +15,9 @@ TICKS_S = np.arange(START_S - 50, START_S + 210, 10.0)
 
 @pytest.fixture
 def run(tmp_path):
-    Plan(FARMS, 2, (), 1, 1, 3600, Chances(), 0, 0, warm_s=60, history_days=0, paused=2).save(tmp_path)
+    Plan(FARMS, 2, (), 1, 1, 3600, Chances(), 0, 0, warm_s=60, history_days=0, spread_s=30, paused=2).save(
+        tmp_path
+    )
     return Run(tmp_path, START_S)
 
 
