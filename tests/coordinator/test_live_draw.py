@@ -284,12 +284,16 @@ async def test_slow_batteries_are_a_notice_and_what_the_signal_allows_for_them_i
     assert (await station.gauges())["response_seconds"] == 35
 
 
-async def test_a_breach_that_only_the_higher_of_two_meters_shows_is_told_as_doubtful(station):
+@pytest.mark.parametrize(("takeover_s", "unmeasured_s"), [(0, 0), (20, 5)])
+async def test_a_breach_that_only_the_higher_of_two_meters_shows_is_told_as_doubtful(
+    station, takeover_s, unmeasured_s
+):
     await station.run(900, one=0.9, other=1.2)
+    station.scene.clock._now_s += takeover_s
     await station.change_owner()
     await station.run(100, one=0.9, other=1.2)
     (breach,) = (await station.live()).breaches
-    disputed = 0.3 + (0.9 + 2) * 5 / 900  # Its last 5 s fell between the two owners.
+    disputed = 0.3 + (0.9 + 2) * unmeasured_s / 900  # Its last 5 s fall between the two owners.
     assert (breach.mean_kw, breach.disputed_kw) == pytest.approx((1.2 * CAP_KW, disputed * CAP_KW), rel=0.01)
     assert await station.problems("may have been breached") and not await station.problems("was breached")
     assert await station.problems("not certain, since the meters differ")

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery
+from lowmere.core.live.checking_meters import JUST_OVER_KW
 from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import CapsInForce
@@ -40,10 +41,11 @@ class Moment(NamedTuple):
 def moments(seed, meters):
     """Two quarter-hours and a tick. The fault is in one meter if there are any, and otherwise in one farm."""
     rng = np.random.default_rng(drawn(seed))
-    gain, told_kw = rng.choice([1.0, 0.5, 1.3]), rng.choice([np.nan, -CONNECTION_KW, CONNECTION_KW])
+    # A meter that reads over twice the cap is left out for import, but export goes by the worst.
+    gain, told_kw = rng.choice([1.0, 0.5, 1.15]), rng.choice([np.nan, -CONNECTION_KW, CONNECTION_KW])
     level, absent, is_read = 0.5, 0, True
-    for _ in range(2 * TICKS + 1):
-        level = rng.uniform(0.1, 1.7) if rng.random() < 0.05 else level
+    for tick in range(2 * TICKS + 1):
+        level = rng.uniform(0.1, 1.65) if rng.random() < 0.05 else {0: 0.3, 30: 1.5}.get(tick, level)
         absent = rng.integers(3) if rng.random() < 0.05 else absent
         is_read = rng.random() < (0.99 if is_read else 0.15)
         reports_kw = (true_kw := level * CAP_KW / FARMS * rng.uniform(0.97, 1.03, FARMS)).copy()
@@ -128,7 +130,8 @@ def test_the_truth_is_between_the_least_and_the_most_at_any_constraint(source, s
         for tick, status in enumerate(statuses):
             if status and status.kw is not None:
                 shown_kw = true_kw[max(tick - 2, 0) : tick + 1]  # A late farm's report is carried so long.
-                assert status.least_kw - 0.1 <= shown_kw.max() and shown_kw.min() <= status.most_kw + 0.1
+                assert status.least_kw - JUST_OVER_KW <= shown_kw.max()
+                assert shown_kw.min() <= status.most_kw + 0.1
         for measured, mean_kw in zip(intervals, true_kw[:-1].reshape(2, TICKS).mean(1), strict=True):
             assert measured.bounds.least <= mean_kw <= measured.bounds.most
             assert measured.verdict != ("under" if mean_kw > measured.cap_kw else "over")

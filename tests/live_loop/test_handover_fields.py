@@ -40,21 +40,20 @@ NOT_SAVED = {
     """,
     "It is of the last readings, and no signal is sent without new ones": """
         CheckedSum: reading flows
-        CheckingMeters: _answers
+        CheckingMeters: _vouched_s
         ConstraintLog: read_s _latest _has_no_sum
         FeederLoop: _has_new_reading _known_s
         FeederMeterMonitor: arrived_s _changed_s _unusable_s _unusable_as _recent _period_s _compared_s
         FeederMeterMonitor: measured_s kw _still_s _still_kw _spans_kw
         FeederMeters: _charging reading
         GainCheck: _battery_kw _last _level _test
-        IntervalMeans: _last_s _last _last_cap_kw
         LatestSums: *
         MeterLag: _sums _meter_kw
         MeterBackfill: _asked _asked_s _answers _read_s _interval
         _Test: *
     """,
     "It only times an alarm, and the last owner's alarms stand until this one has had that time": """
-        CheckingMeters: _excess_spells_s _first_asked_s _asked_s
+        CheckingMeters: _first_asked_s _asked_s
         FarmsBeyond: *
         FeederLoop: _began_s _beyond
         FeederMeterMonitor: sound_s

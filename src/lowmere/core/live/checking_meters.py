@@ -60,6 +60,7 @@ class Answer(NamedTuple):
 class CheckingMeters(Struct, dict=True, omit_defaults=True):
     """What the meters of one feeder or branch have answered."""
 
+    answers: dict[str, tuple[float, Answer]] = {}  # the last of each meter, with its time
     # By meter, its last answers about a sum: when, and by how much it read more than the sum, or less.
     differences: dict[str, list[tuple[float, float]]] = {}
     objected_s: float | None = None
@@ -67,13 +68,13 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
     confirmed: tuple[float, float] | None = None  # when two showed load that the sum lacks; its kW
 
     def __post_init__(self) -> None:
-        self._answers: dict[str, tuple[float, Answer]] = {}  # the last of each, with its time
-        self._excess_spells_s: dict[str, tuple[float, float]] = {}  # the first and last, with no long break
+        self._vouched_s: dict[str, float] = {}  # by meter, if its last answer did
         self._first_asked_s, self._asked_s = math.inf, -math.inf
 
     def keep_only(self, meter_ids: Collection[str]) -> None:
         """Forget what any other meter said."""
-        self._answers = {each: answer for each, answer in self._answers.items() if each in meter_ids}
+        self.answers = {each: answer for each, answer in self.answers.items() if each in meter_ids}
+        self._vouched_s = {each: at_s for each, at_s in self._vouched_s.items() if each in meter_ids}
         self.differences = {each: held for each, held in self.differences.items() if each in meter_ids}
 
     def note_question(self, now_s: float) -> None:
@@ -94,16 +95,12 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
 
     def read(self, now_s: float, meter_id: str, answer: Answer) -> None:
         """Take an answer."""
-        self._answers[meter_id] = now_s, answer
+        self.answers[meter_id] = now_s, answer
+        self._vouched_s[meter_id] = now_s if answer.vouches and not answer.under_sum_kw else -math.inf
         if not answer.is_about_a_sum:
             return
         differs = answer.over_sum_kw or -answer.under_sum_kw
         self.differences[meter_id] = [*self.differences.get(meter_id, ()), (now_s, differs)][-HELD_ANSWERS:]
-        first_s, last_s = self._excess_spells_s.pop(meter_id, (now_s, -math.inf))
-        if abs(now_s - last_s) <= ANSWER_LIFE_S:
-            self._excess_spells_s[meter_id] = first_s, now_s if differs else last_s
-        elif differs:
-            self._excess_spells_s[meter_id] = now_s, now_s
         if answer.vouches is False:
             self.objected_s = now_s
 
@@ -111,13 +108,15 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         """For each meter that has long given no answer, or has long told of an excess."""
         due_s = self._asked_s - ALARM_AFTER_S
         for meter_id in sorted(meter_ids):
-            answered_s = self._answers[meter_id][0] if meter_id in self._answers else -math.inf
-            first_s, last_s = self._excess_spells_s.get(meter_id, (0.0, 0.0))
+            answered_s = self.answers[meter_id][0] if meter_id in self.answers else -math.inf
+            held = self.differences.get(meter_id, ())
+            differing = [(at_s, kw) for at_s, kw in held if kw and answered_s - at_s < HELD_ANSWERS * TICK_S]
             if max(answered_s, self._first_asked_s) <= due_s:
                 yield Alarm(AlarmKind.METER_FAULT, f"meter {meter_id} has no reading that can be used")
-            elif last_s - first_s >= ALARM_AFTER_S:
-                is_export = self.beyond_sum_kw(last_s, -1).get(meter_id)
-                more, what = ("less import or more export", "solar") if is_export else ("more", "load")
+            elif len(differing) >= CONFIRMED_AFTER and differing[-1][0] - differing[0][0] >= ALARM_AFTER_S:
+                more, what = (
+                    ("less import or more export", "solar") if differing[-1][1] < 0 else ("more", "load")
+                )
                 text = f"meter {meter_id} reads {more} than the farms' sum and its reserves"
                 yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some {what} is not summed")
 
@@ -125,7 +124,7 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         """The meters that read over this cap: on import if `side` is 1, and on export if it is -1."""
         return [
             meter_id
-            for meter_id, (at_s, each) in self._answers.items()
+            for meter_id, (at_s, each) in self.answers.items()
             if each.over_cap == side and each.cap_kw >= cap_kw and abs(now_s - at_s) <= ANSWER_LIFE_S
         ]
 
@@ -149,10 +148,6 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
             lifted_kw=lifted_kw,
         )
 
-    def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
-        """A sum's measurement, with the overload that two meters confirm. Call it for each sum."""
-        return seen._replace(unsure_kw=seen.unsure_kw - self._confirmed_kw(now_s, cap_kw, seen))
-
     def beyond_sum_kw(self, now_s: float, side: int) -> dict[str, float]:
         """By meter, the most that it has lately read beyond the sum in one direction, if past its bounds."""
         return {
@@ -161,8 +156,8 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
             if (lately_kw := [side * kw for at_s, kw in held if abs(now_s - at_s) < DOUBTED_S])
         }
 
-    def _confirmed_kw(self, now_s: float, cap_kw: float, seen: Measurement) -> float:
-        """The part of the reserves and of the unsure draw that counts as load."""
+    def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
+        """A sum's measurement, with the overload that two meters confirm as load. Call it for each sum."""
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
         kw = kw if 0 <= now_s - at_s < DOUBTED_S else 0.0
         is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
@@ -170,7 +165,7 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         if self.missed == CONFIRMED_AFTER:
             kw = max(kw, float((1 + CONFIRMED_STEP) * cap_kw - sure_kw))
             self.missed, self.confirmed = 0, (now_s, kw)
-        return min(kw, seen.unsure_kw + seen.reserve_kw)
+        return seen._replace(unsure_kw=seen.unsure_kw - min(kw, seen.unsure_kw + seen.reserve_kw))
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""
@@ -181,14 +176,11 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
 
         What stays covers a lie within the tolerance, and a whole one until the meters and batteries answer.
         """
-        if not self._answers or self.is_doubted(now_s):
+        is_vouched_for = any(abs(now_s - at_s) <= ANSWER_LIFE_S for at_s in self._vouched_s.values())
+        if not is_vouched_for or self.is_doubted(now_s):
             return 0.0
         late_s = ANSWER_LIFE_S + TICK_S + response_s
-        is_vouched_for = any(each.vouches and not each.under_sum_kw for each in self._fresh(now_s))
-        return is_vouched_for * max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
-
-    def _fresh(self, now_s: float) -> list[Answer]:
-        return [each for at_s, each in self._answers.values() if abs(now_s - at_s) <= ANSWER_LIFE_S]
+        return max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:

@@ -149,20 +149,20 @@ def interval_verdict(bounds: Bounded, cap_kw: float, covered_s: float) -> Verdic
     return "not_measured" if verdict == "under" else "may_be_over"
 
 
-class IntervalMeans(Struct, dict=True, omit_defaults=True):
+class IntervalMeans(Struct, omit_defaults=True):
     """Integrates a flow and its bounds over each interval."""
 
     intervals: Intervals = {}
-
-    def __post_init__(self) -> None:
-        self._last_s, self._last, self._last_cap_kw = -math.inf, Flow(0.0, Bounded(0.0, 0.0)), 0.0
+    last_s: float = -math.inf  # of the last reading
+    last: Flow = Flow(0.0, Bounded(0.0, 0.0))
+    last_cap_kw: float = 0.0
 
     def note(
         self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded, is_witnessed: bool = True
     ) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
         self._forget_misdated(now_s)
-        from_s, last = self._last_s, self._last
+        from_s, last = self.last_s, self.last
         if 0 < now_s - from_s <= LONGEST_STEP_S:
             between, unreserved_kw = _between(last, flow), (last.unreserved_kw + flow.unreserved_kw) / 2
             interval = int(from_s // INTERVAL_S)
@@ -170,7 +170,7 @@ class IntervalMeans(Struct, dict=True, omit_defaults=True):
             first = MeasuredInterval(
                 turn_s - from_s,
                 last.kw,
-                self._last_cap_kw,
+                self.last_cap_kw,
                 *between,
                 *possible,
                 last.untold_kw,
@@ -183,7 +183,7 @@ class IntervalMeans(Struct, dict=True, omit_defaults=True):
                 self.add(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw))
         if 0 <= now_s - from_s < flow.period_s:
             self._backdate(math.ceil(from_s / INTERVAL_S) - 1, flow.bounds, flow.period_s - (now_s - from_s))
-        self._last_s, self._last, self._last_cap_kw = now_s, flow, cap_kw
+        self.last_s, self.last, self.last_cap_kw = now_s, flow, cap_kw
 
     def _forget_misdated(self, now_s: float) -> None:
         """Make way for the true readings, where a fast clock has filled time that is yet to come.
@@ -201,7 +201,7 @@ class IntervalMeans(Struct, dict=True, omit_defaults=True):
     def _backdate(self, interval: int, bounds: Bounded, earlier_s: float) -> None:
         """Allow for a change that one meter shows having come so long before the other's last reading."""
         if each := self.intervals.get(interval):
-            last, part = self._last.bounds, min(earlier_s / each.covered_s, 1.0)
+            last, part = self.last.bounds, min(earlier_s / each.covered_s, 1.0)
             self.intervals[interval] = each._replace(
                 least_kw=each.least_kw - part * max(last.least - bounds.least, 0.0),
                 most_kw=each.most_kw + part * max(bounds.most - last.most, 0.0),

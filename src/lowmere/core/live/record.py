@@ -3,7 +3,7 @@
 Every field of these structs, and of those inside them, is saved. What `__post_init__` sets is not:
 
     leases              A new owner assumes the worst of the last one's, until they have lapsed.
-    the last readings   Only a fresh one may raise a permission.
+    sources' readings   Only a fresh one may raise a permission.
     alarms' timers      `DrawRecord.inherited_alarms` stand in for them.
 """
 
