@@ -137,10 +137,9 @@ async def read_register(
     """A feeder's register, or None if there is no such feeder; cheaply `known`, if that is current."""
     keys = FeederKeys(feeder_id)
     gets = [Get(keys.roster), Get(keys.register)]
-    unchanged = known.unchanged() if known else [RevisionIs(keys.roster, 0)]
-    result = await client.txn(unchanged, (), gets, deadline_s)
-    if result.succeeded:
-        return known
+    result = await client.txn(known.unchanged() if known else (), () if known else gets, gets, deadline_s)
+    if (known and result.succeeded) or not result.items[0]:
+        return known if result.succeeded else None
     (roster,), register = result.items
     enrolments: dict[str, Enrolment] = value_of(register, dict[str, Enrolment], {})
     return Register(decode(roster.value, Feeder), enrolments, (roster.revision, revision_of(register)))

@@ -75,6 +75,7 @@ class FeederLog:
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision, self._absences = 0, OrderedWriter(client)
         self._same_list: list[RevisionIs] = []
+        self._read_ahead: dict[Get, list[Item]] = {}  # by `load`, each for its first reader
 
     @property
     def decided_round(self) -> int:
@@ -87,7 +88,10 @@ class FeederLog:
         Farms may ask again for that earlier round's receipts. The fence keeps both reads consistent.
         """
         keys = self._keys
-        tips, heads = await self.read(Get(keys.tip), Get(keys.head))
+        # A takeover needs these next. Only the owner writes them, but for the list, which outcomes depend on.
+        ahead = list(map(Get, (REPLICA_LIST, keys.digest, keys.named, keys.live, keys.absences)))
+        tips, heads, *found = await self.read(Get(keys.tip), Get(keys.head), *ahead)
+        self._read_ahead = dict(zip(ahead, found, strict=True))
         if tips:
             self._tip, self._tip_revision = decode(tips[0].value, Tip), tips[0].revision
         recent = Get(keys.entry(max(self._tip.decided_round - 1, 0)), keys.entry(LAST))
@@ -155,6 +159,8 @@ class FeederLog:
 
     async def read(self, *gets: Get) -> list[list[Item]]:
         """Reads under the fence, however long that takes."""
+        if all(each in self._read_ahead for each in gets):
+            return [self._read_ahead.pop(each) for each in gets]
         return await persist(lambda wait_s: self._read(wait_s, *gets))
 
     async def ensure_digest(self, head: Head | None) -> None:
