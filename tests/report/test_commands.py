@@ -147,7 +147,7 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
     found = examine(read_run(run))
     lifted_kw = found.lowmere.draw_kw + found.overstated_kw["floors_kw"] + found.overstated_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
-    assert 0 < found.meters_worth < found.lowmere.optimum.sum()
+    assert 0 < found.meters_worth[2] < found.lowmere.optimum.sum() and "one meter" in html
 
 
 @pytest.mark.slow

@@ -172,15 +172,20 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         return self.objected_s is not None and 0 <= now_s - self.objected_s < DOUBTED_S
 
     def freed_kw(self, now_s: float, guard_kw: float, tolerated_kw: float, response_s: float) -> float:
-        """The part of the guard that need not be reserved now.
-
-        What stays covers a lie within the tolerance, and a whole one until the meters and batteries answer.
-        """
+        """The part of the guard that need not be reserved now."""
         is_vouched_for = any(abs(now_s - at_s) <= ANSWER_LIFE_S for at_s in self._vouched_s.values())
         if not is_vouched_for or self.is_doubted(now_s):
             return 0.0
-        late_s = ANSWER_LIFE_S + TICK_S + response_s
-        return max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
+        return freeable_kw(guard_kw, tolerated_kw, response_s)
+
+
+def freeable_kw(guard_kw: float, tolerated_kw: float, response_s: float) -> float:
+    """The part of the guard that a meter frees by vouching.
+
+    What stays covers a lie within the tolerance, and a whole one until the meter and the batteries answer.
+    """
+    late_s = ANSWER_LIFE_S + TICK_S + response_s
+    return max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:

@@ -20,6 +20,7 @@ from lowmere.lab.report.markup import MOST_ROWS, counted, folded, table
 from lowmere.lab.report.plots import styled, svg
 from lowmere.lab.report.run import MeterTotals
 from lowmere.lab.report.score import Findings, scored
+from lowmere.lab.report.with_meters import METERS_IN_WORDS
 from lowmere.lab.report.year_section import year_section
 
 FLOORS = "Large farms that draw less than their reports can show"
@@ -176,19 +177,21 @@ def _reserves_section(found: Findings) -> Iterable[str]:
     ]
     yield table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
     money, hours = found.run.fleet.money, (found.settled.stop - found.settled.start) / INTERVALS_PER_HOUR
+    yield "<p>One meter at a feeder's head frees most of the guard, and two free all of this room.</p>"
     if hours < 24:
-        yield "<p>Two meters free this room. It takes a run of a day or more to say when they would pay.</p>"
-    elif found.meters_worth is None:
-        yield "<p>Two meters at a feeder's head free this room. To value it, study the fleet with them.</p>"
-    elif found.meters_worth <= 0:
-        yield f"<p>Two meters free this room, but a study with them saved no more in {hours:,g} hours.</p>"
-    else:
-        yearly = escape(money(found.meters_worth * 365 * 24 / hours))
-        pay = f"If those hours are typical, meters pay when they cost less than about <b>{yearly} a year</b>."
-        yield (
-            "<p>Two meters at a feeder's head free this room. With it, farms would save about "
-            f"{escape(money(found.meters_worth))} more in {hours:,g} hours. {pay}</p>"
-        )
+        yield "<p>It takes a run of a day or more to say when they would pay.</p>"
+        return
+    if not found.meters_worth:
+        yield "<p>To value them, study the fleet with them.</p>"
+    for count, worth in found.meters_worth.items():
+        meters, yearly = METERS_IN_WORDS[count], escape(money(worth * 365 * 24 / hours))
+        if worth <= 0:
+            yield f"<p>A study with {meters} saved no more in {hours:,g} hours.</p>"
+        else:
+            yield (
+                f"<p>With {meters}, farms would save about {escape(money(worth))} more in {hours:,g} hours. "
+                f"If those are typical, that pays when it costs less than about <b>{yearly} a year</b>.</p>"
+            )
 
 
 def _events_section(found: Findings) -> Iterable[str]:

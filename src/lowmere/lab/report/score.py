@@ -93,9 +93,10 @@ class Findings:
         return slice(DAY, days * DAY) if days > 1 else slice(0, self.accounts.intervals)
 
     @cached_property
-    def meters_worth(self) -> float | None:
-        """What two meters on each feeder would add in the `settled` span. It takes another study."""
-        return meters_worth(self.run, self.settled) if self.reserves_kw else None
+    def meters_worth(self) -> dict[int, float]:
+        """What one meter on each feeder, and two, would add in the `settled` span. Each takes a study."""
+        counts = (2,) if all(each.metered for each in self.run.fleet.feeders) else (1, 2)
+        return meters_worth(self.run, self.settled, counts) if self.reserves_kw else {}
 
     @property
     def times(self) -> NDArray[np.datetime64]:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,20 +15,24 @@ from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.rules import rule_names
 
 MOST_FARM_HOURS = 35_000  # 100 farms for two weeks. A larger study would hold a report up for minutes.
+METERS_IN_WORDS = {1: "one meter", 2: "two meters"}
 
 
-def with_meters(fleet: Fleet, metered: bool = True) -> Fleet:
-    """The fleet with two meters on every feeder, or with none."""
-    feeders = tuple(msgspec.structs.replace(each, metered=metered, meters=2) for each in fleet.feeders)
+def with_meters(fleet: Fleet, metered: bool = True, meters: int = 2) -> Fleet:
+    """The fleet with so many meters on every feeder, or with none."""
+    feeders = tuple(msgspec.structs.replace(each, metered=metered, meters=meters) for each in fleet.feeders)
     return dataclasses.replace(fleet, feeders=feeders, folder=None)
 
 
-def meters_worth(run: Run, span: slice) -> float | None:
-    """The saving that meters add in these intervals. None if the run is too large, or can't be repeated."""
+def meters_worth(run: Run, span: slice, counts: Sequence[int]) -> dict[int, float]:
+    """By number of meters, the saving that they add in these intervals.
+
+    It is empty if the run is too large, or can't be repeated.
+    """
     manifest, rounds = run.manifest, run.manifest["rounds"]
     is_repeatable = not is_older(manifest) and manifest["rule"] in rule_names() and not manifest.get("model")
     if not is_repeatable or len(run.fleet.site_ids) * rounds > MOST_FARM_HOURS:
-        return None
+        return {}
     options = StudyOptions(rounds, manifest["rule"], manifest["seed"])
 
     def saving(of: Run) -> float:
@@ -39,4 +44,5 @@ def meters_worth(run: Run, span: slice) -> float | None:
             return read_run(Path(folder), fleet)
 
     is_study = "skipped_faults" in manifest  # A simulation may have had faults and orders that a study can't.
-    return saving(studied(with_meters(run.fleet))) - saving(run if is_study else studied(run.fleet))
+    without = saving(run if is_study else studied(run.fleet))
+    return {count: saving(studied(with_meters(run.fleet, meters=count))) - without for count in counts}

@@ -7,6 +7,7 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
 from lowmere.lab.report.markup import counted, folded, table
 from lowmere.lab.report.score import Findings
+from lowmere.lab.report.with_meters import METERS_IN_WORDS
 from lowmere.lab.report.year import LEAST_DAYS, LEAST_WEEKS, YEAR, Estimate, payback_years, yearly
 
 LONGEST_LIFE = 30  # years. No battery lasts longer.
@@ -30,8 +31,8 @@ def year_headline(found: Findings, battery_price: float | None) -> tuple[str, st
             f"{money(_rough(fall.likely))} a year. Years to pay back {money(battery_price)} per kWh: "
             f"{_payback(price, off_bills.sum(0))}."
         )
-    if (meters := _meters_per_year(found)) is not None:
-        detail += f" Feeder meters would add about {money(meters)}."
+    if meters := _meters_per_year(found):
+        detail += f" Feeder meters would add about {money(meters[2])}."
     return f"About {money(_rough(year.likely))}", detail
 
 
@@ -68,11 +69,9 @@ def year_section(found: Findings, battery_price: float | None) -> Iterable[str]:
         )
     else:
         yield "<p>For the payback, give <code>lowmere report</code> a <code>--battery-price</code>.</p>"
-    if (meters := _meters_per_year(found)) is not None:
-        yield (
-            f"<p>Two meters on each feeder would add about <b>{escape(fleet.money(meters))} a year</b>, "
-            "by freeing the reserves above.</p>"
-        )
+    for count, worth in _meters_per_year(found).items():
+        meters, added = METERS_IN_WORDS[count].capitalize(), escape(fleet.money(worth))
+        yield f"<p>{meters} on each feeder would add about <b>{added} a year</b>.</p>"
     is_mixed = len(fleet.tariff_ids) > 1
     rows = [
         (f"{site_id} ({fleet.site(site_id).tariff_id})" if is_mixed else site_id, *cells(kwh, *figures))
@@ -93,9 +92,9 @@ def _savings(found: Findings) -> tuple[Floats, Floats]:
     return saved, saved + accounts.wear(run.powers)
 
 
-def _meters_per_year(found: Findings) -> float | None:
-    worth, span = found.meters_worth, found.settled
-    return None if worth is None else _rough(max(worth, 0.0) * YEAR / (span.stop - span.start))
+def _meters_per_year(found: Findings) -> dict[int, float]:
+    scale = YEAR / (found.settled.stop - found.settled.start)
+    return {count: _rough(max(worth, 0.0) * scale) for count, worth in found.meters_worth.items()}
 
 
 def _in_a_year(by_interval: Floats) -> str:

@@ -11,6 +11,7 @@ class UnseenRoom(Struct, frozen=True):
     part_of_cap: float
     meters_would_pay: bool
     without_solar_kw: float | None = None  # the total, if farms that are not yet heard have no solar
+    one_meter_frees_kw: float = 0.0  # of the guard, while that meter vouches for the live sum
 
     def in_words(self) -> str:
         """One line with every part, and the advice if there is any."""
@@ -21,4 +22,6 @@ class UnseenRoom(Struct, frozen=True):
         )
         if self.without_solar_kw is not None:
             text += f". That falls to {self.without_solar_kw:.0f} kW if the farms not yet heard have no solar"
+        one = f"{self.one_meter_frees_kw:.0f} kW" if self.one_meter_frees_kw else "none"
+        text += f". One feeder meter frees {one} of that"
         return text + ". Two feeder meters would free it, and would pay off" * self.meters_would_pay

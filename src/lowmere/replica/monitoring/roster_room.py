@@ -2,6 +2,8 @@
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import room_taken
+from lowmere.core.live.checking_meters import freeable_kw, tolerated_kw
+from lowmere.core.secagg.noise import noise_on
 from lowmere.replica.monitoring.room import UnseenRoom
 
 
@@ -16,10 +18,12 @@ def unseen_room(feeder: Feeder, state: bytes = b"") -> UnseenRoom | None:
         "losses": room.losses_kw,
         "sites not installed": room.uninstalled_kw,
     }
+    slack_kw = tolerated_kw(feeder.cap_kw, noise_on(feeder))
     return UnseenRoom(
         {label: round(kw, 1) for label, kw in parts_kw.items() if kw},
         round(room.total_kw, 1),
         round(room.total_kw / feeder.cap_kw, 4),
         least.meters_would_pay and not feeder.branches,  # The sum steers those, with meters or without.
         round(least.total_kw, 1) if least.total_kw < room.total_kw else None,
+        round(freeable_kw(room.guard_kw, slack_kw, feeder.response_s), 1),
     )

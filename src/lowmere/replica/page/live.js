@@ -178,7 +178,7 @@ function showSignal({ now, alarms }, unseen, isHeld) {
         unseen &&
           h(
             "p.note",
-            `Two would free reserves of up to ${kw(unseen.total_kw)}, or ${percent(unseen.part_of_cap)} of the cap, besides those for absent farms`,
+            `One frees ${kw(unseen.one_meter_frees_kw)}. Two would free reserves of up to ${kw(unseen.total_kw)}, or ${percent(unseen.part_of_cap)} of the cap, besides those for absent farms`,
             unseen.meters_would_pay ? ", and would pay off." : ".",
           ),
         alarms.map((alarm) => h("p.bad", sentence(alarmText(alarm)))),
