@@ -121,6 +121,11 @@ class Increments:
         hostile = self._data.hostile_in(self._feeder.feeder_id, round, since=round - 1)
         if len(hostile) > (self._feeder.guard == "connection"):
             return None
+        failures = {faults.meter_fault(each) for each in rounds} if self._feeder.metered else {"silent"}
+        if failures != {"silent"}:  # A meter may have freed the guard, and objects to a lie only after a sum.
+            if hostile and failures - {None, "silent"}:
+                return None
+            return (-guard_kw if hostile else 0.0) - DEVIATIONS * self._noise_kw
         return (0.0 if hostile else guard_kw) - DEVIATIONS * self._noise_kw
 
     def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
