@@ -11,7 +11,7 @@ import pytest
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.backfill import MeterBackfill
+from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.gain_check import GainCheck
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.protocol.signal_messages import WHOLE
@@ -100,10 +100,10 @@ def give_studies_the_gaps_of(run: Run, monkeypatch: pytest.MonkeyPatch) -> None:
     signals_s = sorted({issued_s(event.signal) for event in events if isinstance(event, SignalSeen)})
     gaps = [(end_s, end_s - at_s - TICK_S) for at_s, end_s in pairwise(signals_s) if end_s > at_s + 15]
 
-    def unmeasured_s(_: MeterBackfill, now_s: float) -> float:
+    def unmeasured_s(_: Gaps, now_s: float) -> float:
         return sum(gap_s for end_s, gap_s in gaps if now_s - now_s % INTERVAL_S <= end_s <= now_s)
 
-    monkeypatch.setattr(MeterBackfill, "unmeasured_s", unmeasured_s)
+    monkeypatch.setattr(Gaps, "as_of", unmeasured_s)
 
 
 def feeder_battery_kw(run: Run) -> np.ndarray:

@@ -100,7 +100,7 @@ def restrictions(loop, now_s):
         "excesses": beyond_kw(1),
         "objected": [each.checking.objected_s for each in sums],
         "confirmed": [each.checking.confirmed for each in sums],
-        "gaps": [(each.backfill.gaps, each.backfill.metered_since_s) for each in sums],
+        "gaps": ([each.gaps for each in own], meters.backfill.metered_since_s),
         "over": [bool(each.log.over_s) for each in own],
         "means": [{at: one[:9] for at, one in each.log.means.intervals.items()} for each in own],
         "shortfalls": beyond_kw(-1),

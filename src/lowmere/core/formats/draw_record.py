@@ -87,12 +87,12 @@ def encode_as_format_4(record: DrawRecord) -> bytes:
     state, findings = record.loop.state, {}
     for branch_id, summed in state.sums.items():
         checking, now_s = summed.checking, record.now_s
-        findings[constraint_name("branch" if branch_id else IMPORT, branch_id)] = _Findings(
+        name = constraint_name("branch" if branch_id else IMPORT, branch_id)
+        findings[name] = _Findings(
             objected_s=checking.objected_s,
-            excesses={name: (now_s, kw) for name, kw in checking.beyond_sum_kw(now_s, 1).items() if kw},
+            excesses={meter: (now_s, kw) for meter, kw in checking.beyond_sum_kw(now_s, 1).items() if kw},
             confirmed=checking.confirmed,
-            metered_since_s=summed.backfill.metered_since_s,
-            gaps=summed.backfill.gaps,
+            gaps=gaps if (gaps := state.constraints[name].gaps) != Gaps() else None,
         )
     meters, gain = state.meters, state.meters.gain_check.finding
     findings[IMPORT] = replace(
@@ -100,6 +100,7 @@ def encode_as_format_4(record: DrawRecord) -> bytes:
         gain=gain and gain[:_GAIN_FIELDS],
         hidden_s=meters.lag.hidden_s,
         about=meters.suspects,
+        metered_since_s=meters.backfill.metered_since_s,
     )
     intervals: dict[str, Any] = {
         name: {at: each[:_INTERVAL_FIELDS] for at, each in found.items()}
@@ -132,9 +133,11 @@ def _state_of(old: _Handover, now_s: float) -> LoopState:
         dispute=SignDispute(export.exports_until_s, export.refuted_until_s),
     )
     for name, intervals in old.intervals.items():
+        found, log = old.findings.get(name, head), ConstraintLog(IntervalMeans(intervals))
         owed = export.owed if name == EXPORT else old.findings.get(name, _Findings()).owed
-        log = ConstraintLog(IntervalMeans(intervals))
-        state.constraints[name] = ConstraintState(log, Regulator(*owed), export.sheds_in)
+        state.constraints[name] = ConstraintState(
+            log, Regulator(*owed), export.sheds_in, found.gaps or Gaps()
+        )
     for status in old.status.constraints:
         log = state.constraints.setdefault(status.name, ConstraintState()).log
         log.over_s, log.heading_over_s = status.over_cap_s or None, status.heading_over_s or None
@@ -144,9 +147,7 @@ def _state_of(old: _Handover, now_s: float) -> LoopState:
             for meter_id, (at_s, kw) in held.items():
                 if abs(now_s - at_s) < DOUBTED_S:
                     checking.differences.setdefault(meter_id, []).append((now_s, side * kw))
-        state.sums[name.partition(" ")[2]] = CheckedSum(
-            checking, MeterBackfill(found.metered_since_s, found.gaps)
-        )
+        state.sums[name.partition(" ")[2]] = CheckedSum(checking)
     state.sums[""].unlisted = {meter_id: UnlistedExport(*each) for meter_id, each in export.unlisted.items()}
     return state
 
@@ -165,7 +166,7 @@ def _meters_of(status: LiveStatus, found: _Findings) -> FeederMeters:
         sigma_kw = gain.error * gain.dip_kw
         check.finding, check.tested_s = gain, gain.tested_s
         check.probes = [Probe(gain.gain * gain.dip_kw, gain.dip_kw, sigma_kw, gain.dip_kw / sigma_kw**2)]
-    return FeederMeters(monitors, check, lag, found.about)
+    return FeederMeters(monitors, check, lag, found.about, MeterBackfill(found.metered_since_s))
 
 
 class _Interval(Struct, array_like=True):

@@ -23,7 +23,7 @@ SURGE_S = 120.0  # Declared peaks are quarter-hours' means, so they say nothing 
 class Gaps(NamedTuple):
     """When the draw was last read, and for how long it had gone unmeasured in that interval."""
 
-    read_s: float
+    read_s: float = math.inf  # No gap comes before the first reading.
     unmeasured_s: float = 0.0
 
     def with_reading(self, now_s: float) -> "Gaps":
@@ -75,7 +75,6 @@ class MeterBackfill(Struct, dict=True, omit_defaults=True):
     """The owner's side: which meters to ask, and what they have answered since the last gap."""
 
     metered_since_s: float | None = None  # No sum of draws has been taken since.
-    gaps: Gaps | None = None  # from the first reading
 
     def __post_init__(self) -> None:
         self._read_s, self._interval = -math.inf, -1  # in which the last gap ended
@@ -89,15 +88,7 @@ class MeterBackfill(Struct, dict=True, omit_defaults=True):
             self.metered_since_s, self._interval = now_s, -1
         elif now_s - self._read_s > LONGEST_STEP_S:
             self._interval, self._asked, self._answers = int(now_s // INTERVAL_S), set(), {}
-        self._read_s, self.gaps = now_s, (self.gaps or Gaps(now_s)).with_reading(float(now_s))
-
-    def note_sum(self, now_s: float) -> None:
-        """Note that the farms' draws have been summed."""
-        self.metered_since_s, self.gaps = None, (self.gaps or Gaps(now_s)).with_reading(float(now_s))
-
-    def unmeasured_s(self, now_s: float) -> float:
-        """The time in this interval that had no reading, and that no meter has accounted for since."""
-        return self.gaps.as_of(now_s) if self.gaps else 0.0
+        self._read_s = now_s
 
     def ask(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds this meter is to give its mean; 0 if it need not, or has been asked."""
@@ -107,14 +98,12 @@ class MeterBackfill(Struct, dict=True, omit_defaults=True):
         self._asked_s = min(now_s % INTERVAL_S, now_s - self.metered_since_s)
         return self._asked_s
 
-    def answer(self, meter_id: str, covered_s: float, kw: float) -> None:
-        """Take the mean of a meter that was asked."""
+    def answer(self, meter_id: str, covered_s: float, kw: float) -> float:
+        """Take the mean of a meter that was asked. Returns the most time that is still unmeasured."""
         if meter_id not in self._asked:
-            return
+            return math.inf
         self._answers.setdefault(meter_id, (covered_s, kw))
-        if self.gaps:  # A meter's first reading of that time comes up to one step after its start.
-            lacking_s = max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0)
-            self.gaps = self.gaps._replace(unmeasured_s=min(self.gaps.unmeasured_s, lacking_s))
+        return max(self._asked_s - covered_s - LONGEST_STEP_S, 0.0)  # Its first reading may be one step late.
 
     def intervals(self, cap_kw: float, side: int) -> Intervals:
         """The import by the answers if `side` is 1, and the export if -1. Only two make any of it sure."""

@@ -6,7 +6,6 @@ from msgspec import Struct, field
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.backfill import MeterBackfill
 from lowmere.core.live.checking_meters import CheckingMeters, tolerated_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export_meters import UnlistedExport
@@ -23,7 +22,6 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
     """The live sum at the feeder's head or on one branch, for the constraints of both directions there."""
 
     checking: CheckingMeters = field(default_factory=CheckingMeters)
-    backfill: MeterBackfill = field(default_factory=MeterBackfill)
     unlisted: dict[str, UnlistedExport] = {}  # by checking meter
 
     def __post_init__(self) -> None:
@@ -42,7 +40,6 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
     ) -> None:
         """Take a sum of draws."""
         self.reading = reading
-        self.backfill.note_sum(now_s)
         self.checking.note_question(reading.taken_s)
         seen = self._import(now_s, reading, on_import, ledger, response_s)
         draw, export = on_import.sums.flows(reading, seen, on_import.cap_kw(now_s))

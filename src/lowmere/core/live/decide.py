@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
+from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
@@ -107,7 +108,7 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
         seen = seen._replace(battery_kw=float(constraint.steered_kw @ recipients))
     # Add a margin for clock error: assume that the misdated seconds ran at the cap.
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
-    unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, cap_kw, state, tick.is_metered)
+    unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, cap_kw, own.gaps, tick.is_metered)
     seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s)
     if constraint.exporters:
         seen = seen._replace(reserve_kw=seen.reserve_kw + charging.ended_kw(seen.taken_s - response_s))
@@ -138,11 +139,10 @@ def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) ->
 
 
 def gap_excess_kw_s(
-    now_s: float, constraint: Constraint, cap_kw: float, state: LoopState, is_metered: bool
+    now_s: float, constraint: Constraint, cap_kw: float, gaps: Gaps, is_metered: bool
 ) -> float:
-    """The most by which this interval's unmeasured time has passed an import cap."""
-    backfill = state.sums[constraint.branch_id].backfill
-    if constraint.exporters or not (unmeasured_s := backfill.unmeasured_s(now_s)):
+    """The most by which this interval's unmeasured time has passed the cap. Export lapses to safe shares."""
+    if constraint.exporters or not (unmeasured_s := gaps.as_of(now_s)):
         return 0.0
     worst = constraint.sums.worst_draw(slot_at(now_s))
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.

@@ -142,25 +142,25 @@ class FeederLoop:
             period_s = meters.silence_s(now_s, meter_id)
             meters.read(now_s, meter_id, measured_s, kw, self._head.nominal_kw)
             if meters.reading:
-                self.state.sums[""].backfill.note_reading(now_s)
                 self._log_reading(now_s, "", period_s)
                 self._check_meters(now_s)
 
     def ask_for_mean(self, now_s: float, meter_id: str) -> float:
         """Over how many last seconds a meter that has just been `read` is to give its mean; mostly 0."""
         is_usable = self.state.meters.faults(now_s).get(meter_id, "silent") in (None, "lower")
-        return self.state.sums[""].backfill.ask(now_s, meter_id) if self.is_metered and is_usable else 0.0
+        return self.state.meters.backfill.ask(now_s, meter_id) if self.is_metered and is_usable else 0.0
 
     def read_mean(self, now_s: float, meter_id: str, covered_s: float, kw: float) -> None:
         """Take a meter's answer, and make up for any excess in it, in either direction."""
-        backfill, (least_kw, most_kw) = self.state.sums[""].backfill, self._head.possible
+        backfill, (least_kw, most_kw) = self.state.meters.backfill, self._head.possible
         kw = min(max(kw / self.state.meters.gain_check.sure_gain, least_kw), most_kw)
-        backfill.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
+        lacking_s = backfill.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
         for constraint, own in self._measured_at(""):
             so_far = own.log.means.intervals.get(int(now_s // INTERVAL_S))
             cap_kw = so_far.cap_kw if so_far else constraint.cap_kw(now_s)
             own.regulator.catch_up(now_s, backfilled := backfill.intervals(cap_kw, constraint.side))
             own.log.backfill(backfilled)
+            own.gaps = own.gaps._replace(unmeasured_s=min(own.gaps.unmeasured_s, lacking_s))
 
     def read_sum(self, now_s: float, reading: SumReading) -> None:
         """Take a live sum. It is dropped unless it is over the present `ranges`."""
@@ -174,6 +174,7 @@ class FeederLoop:
             self.state.meters.note_charging(reading)
             self._check_meters(now_s)
             return
+        self.state.meters.backfill.metered_since_s = None
         self._beyond.note(now_s, self.site_ids, reading)
         for section, each in enumerate(self._imports):
             if not (section and reading.absent[each.members].all()):
@@ -201,6 +202,7 @@ class FeederLoop:
     def _log_reading(self, now_s: float, branch_id: str, period_s: float = 0.0) -> None:
         self._has_new_reading = True
         for constraint, own in self._measured_at(branch_id):
+            own.gaps = own.gaps.with_reading(float(now_s))
             if flow := self._flow(now_s, constraint):
                 own.log.note(now_s, constraint, flow._replace(period_s=period_s), self._clock)
 

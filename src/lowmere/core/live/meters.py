@@ -12,6 +12,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.backfill import MeterBackfill
 from lowmere.core.live.constraint import Constraint
 from lowmere.core.live.gain_check import GainCheck, Pair
 from lowmere.core.live.ledger import SAMPLE_AGE_S, Ledger, rounding_s
@@ -69,6 +70,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
     gain_check: GainCheck = field(default_factory=GainCheck)
     lag: MeterLag = field(default_factory=MeterLag)
     suspects: frozenset[str] = frozenset()  # those whose gain or delay has been found wrong
+    backfill: MeterBackfill = field(default_factory=MeterBackfill)
 
     def __post_init__(self) -> None:
         self.enrolled: frozenset[str] = frozenset()
@@ -103,7 +105,8 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
             fresh = [each for each in self.monitors.values() if each.is_fresh(now_s)]
             for one in fresh:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
-        self.look(now_s)
+        if self.look(now_s):
+            self.backfill.note_reading(now_s)
 
     def silence_s(self, now_s: float, meter_id: str) -> float:
         """For how long a meter's last reading has stood, if it still does; or else 0."""

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct, field, msgpack
 
 from lowmere.alarms import Alarm
+from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.constraint import Constraint
 from lowmere.core.live.constraint_log import ConstraintLog
@@ -41,6 +42,7 @@ class ConstraintState(Struct, dict=True, omit_defaults=True):
     log: ConstraintLog = field(default_factory=ConstraintLog)
     regulator: Regulator = field(default_factory=Regulator)
     sheds_in: int = -1  # the last interval in which farms' shares of export failed to hold the cap
+    gaps: Gaps = Gaps()
 
     def __post_init__(self) -> None:
         self.sent: Sent | None = None

@@ -72,18 +72,18 @@ class Report(NamedTuple):
         return sent if sent and 0 <= self.now_s - sent.at_s <= SIGNAL_SHOWN_S else None
 
     def _status_of(self, constraint: Constraint) -> ConstraintStatus:
-        now_s, state, summed = self.now_s, self.state, self.state.sums[constraint.branch_id]
-        flow = state.source(constraint, self.is_metered).flow(now_s, constraint)
-        status = state.constraints[constraint.name].log.status(now_s, constraint, flow)
+        now_s, own = self.now_s, self.state.constraints[constraint.name]
+        flow = self.state.source(constraint, self.is_metered).flow(now_s, constraint)
+        status, summed = own.log.status(now_s, constraint, flow), self.state.sums[constraint.branch_id]
         if not (self.is_metered or summed.checking.over_cap(now_s, status.cap_kw, constraint.side)):
             status = replace(status, source="farms")
         if sent := self._sent(constraint):
             is_full = flow and flow.kw + sent.seen.reserve_kw > (1 - BINDS_UNDER) * status.cap_kw
             binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
             status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))
-        if unmeasured_s := summed.backfill.unmeasured_s(now_s):
+        if unmeasured_s := own.gaps.as_of(now_s):
             status = with_gap(status, unmeasured_s, (constraint.exporters or constraint.sums).highest_kw)
-            if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, state, self.is_metered):
+            if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, own.gaps, self.is_metered):
                 held_back_kw = min(excess_kw_s / make_up_s(now_s, self.response_s), status.cap_kw)
                 status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
         return status
