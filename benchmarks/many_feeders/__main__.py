@@ -26,6 +26,7 @@ from lowmere.store.client import Get, Item, StoreUnavailable, under
 from lowmere.store.feeder_log import evidence_in
 
 CHANGE_EVERY_S = 300  # for each feeder
+PAGE_EVERY_S = 2
 PATIENCE_S = 120
 
 
@@ -92,11 +93,13 @@ async def first_round(coop: Coop, patience_s: float) -> None:
                     signed_s.setdefault(feeder, time.time())
 
     watching = asyncio.create_task(coop.stores[0].watch_events(under(layout.VOTES), 0, note))
-    until_s = time.monotonic() + patience_s
+    until_s, looks = time.monotonic() + patience_s, []
     async with costs(coop, "a round"):
         while len(signed_s) < len(coop.sizes) and time.monotonic() < until_s:
-            await asyncio.sleep(1)
+            looks.append(await coop.ask("GET", "status"))
+            await asyncio.sleep(PAGE_EVERY_S)
     watching.cancel()
+    print(f"  status, as an open page asks for it: {spread(looks)}")
     (items,) = await coop.stores[0].read(under(layout.EVIDENCE))
     due_s = {each.feeder_id: each.uploads_due_s for each in (evidence_in(item.value) for item in items[::-1])}
     waits_s = {feeder: signed_s.get(feeder, np.inf) - each for feeder, each in due_s.items()}

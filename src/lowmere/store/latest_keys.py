@@ -12,10 +12,11 @@ been a rotation, so it then disputes all keys of that invitation. So it does onc
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.key_changes import leads_to
@@ -23,11 +24,13 @@ from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, read_record, unchanged, under
 from lowmere.store.credentials import KeyClaim
+from lowmere.store.notices import keep_watching
 from lowmere.store.pages import read_items, read_span
 
 log = logging.getLogger(__name__)
 
 LOOK_S = 2.0
+UNPROMPTED_TURNS = 15  # between looks, should the watch have failed
 REST_S_PER_CLAIM = 0.001  # that the last look read, if that is longer
 
 Keys = tuple[bytes, bytes]  # the TLS key's fingerprint, and the mask key
@@ -56,17 +59,23 @@ class LatestKeys:
         self._saved = dict(self._latest), dict(self._seen)
         self._registers: dict[str, int] = {}  # their revisions, when their claims were last read
 
-    async def follow(self, is_on_hold: Callable[[], bool]) -> NoReturn:
-        """Looks again and again, until cancelled. `is_on_hold` says whether a confirmation is due."""
-        claims = 0
-        while True:
-            await asyncio.sleep(max(LOOK_S, REST_S_PER_CLAIM * claims))
-            try:
-                claims = await self.look(is_on_hold())
-            except StoreUnavailable:
-                pass
-            except Exception:  # Whatever a thief has stored, the API must go on.
-                log.exception("the farms' latest keys could not be noted")
+    async def follow(self, is_on_hold: Callable[[], bool]) -> None:
+        """Looks whenever a register is written, until cancelled. `is_on_hold`: a confirmation is due."""
+        claims, has_news = 0, asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(keep_watching(self._client, under(layout.REGISTERS), lambda _: has_news.set()))
+            for turn in itertools.count():
+                await asyncio.sleep(max(LOOK_S, REST_S_PER_CLAIM * claims))
+                if not (has_news.is_set() or is_on_hold() or turn % UNPROMPTED_TURNS == 0):
+                    claims = 0
+                    continue
+                has_news.clear()
+                try:
+                    claims = await self.look(is_on_hold())
+                except StoreUnavailable:
+                    has_news.set()
+                except Exception:  # Whatever a thief has stored, the API must go on.
+                    log.exception("the farms' latest keys could not be noted")
 
     async def look(self, is_on_hold: bool) -> int:
         """Reads the claims that may have changed, and counts them. On hold it stores which it disputes."""
