@@ -141,6 +141,17 @@ def test_a_change_wakes_only_its_feeder_but_one_by_an_earlier_release_wakes_all(
     play(story)
 
 
+def test_deadlines_are_spread_even_in_a_round_that_opens_as_its_feeder_is_taken(play):
+    async def story(scene):
+        machines = {
+            each.feeder_id: each.machine for worker in scene.workers.values() for each in worker.owners()
+        }
+        delays_s = [machines[each].deadline_delay_s for each in FEEDER_IDS]
+        assert delays_s == sorted(delays_s) and (delays_s[0], delays_s[-1]) == (0, 22)
+
+    play(story)
+
+
 def test_the_feeders_of_two_dead_replicas_are_taken_once_each_and_no_others_move(play):
     async def story(scene):
         await asyncio.sleep(10)

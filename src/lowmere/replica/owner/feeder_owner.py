@@ -98,6 +98,7 @@ class Owner:
         self.machine: RoundMachine | None = None
         self.feedback = FeederLoop()
         self.welcome: Welcome | None = None
+        self.deadline_delay_s = 0.0  # of its rounds, so that feeders are checked in turn
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.loaded = asyncio.Event()  # or has given up
@@ -380,10 +381,9 @@ class Owner:
         outlook = stored.tariffs.outlook(int(now_s // INTERVAL_S), config.feeder, stored.caps)
         if (round := stored.settings.round_at(now_s)) > machine.round:
             self.roster_sync.note_roster(round, config.feeder)
+        machine.deadline_delay_s = self.deadline_delay_s
         machine.begin(round, outlook, config)
-        if (
-            self._driver.notices != notices
-        ):  # What was read may be older than the revision that it has replaced.
+        if self._driver.notices != notices:  # What was read may be older than the revision that it replaced.
             self.notice()
 
     def _count_clocks(self, machine: RoundMachine) -> None:

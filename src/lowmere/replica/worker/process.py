@@ -416,8 +416,7 @@ def _inform(owners: Collection[Owner], view: ClusterView, listed: ReplicaList) -
         owner.announce(Welcome(owner.fence, timings.patience_s, addresses))
         clock = owner.clock_check
         owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
-        if machine := owner.machine:
-            machine.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
+        owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
 
 
 def _most_waiting(view: ClusterView) -> int:
