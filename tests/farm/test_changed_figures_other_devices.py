@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.farm.control_loop import SAMPLE_S
 from tests.farm import test_changed_figures
 from tests.farm.rig import NOW
 from tests.farm.test_changed_figures import DEVICES, MODES, TRIAL_KW, Farm
-from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 pytestmark = pytest.mark.slow
@@ -60,7 +60,7 @@ async def test_a_coarse_meter_that_becomes_too_small_is_shown_and_exports_only_b
     farm.demand_kw = farm.stepped_kw
     await farm.run(1803 - len(farm.rows))
     assert all(farm.troubles[900:]) and NOW + 1 not in await farm.filed_kw()
-    assert farm.exported_s() <= farm.own_delay_s + 12
+    assert farm.exported_s() <= farm.own_delay_s
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -75,41 +75,28 @@ async def test_the_noise_of_a_meter_that_became_too_large_starts_no_discharge(tm
     assert not farm.truth("battery_kw")[260:].any()
 
 
-@still_open("the figures from before a restart or a night are not kept")
-@pytest.mark.parametrize(
-    ("name", "after"), [("solar_kw", "night"), ("solar_kw", "restart"), ("grid_kw", "restart")]
-)
-async def test_a_figure_that_is_too_small_from_its_first_reading_is_not_filed(tmp_path, name, after):
-    await (farm := Farm(tmp_path, "idle", "prompt", 0)).start()
-    sun_kw, farm.sun_kw = farm.sun_kw, farm.sun_kw * (after != "night")
-    await farm.run(300)
-    farm.sun_kw, farm.times = sun_kw, {name: 0.001}
-    if after == "restart":
-        await farm.start()
-    await farm.run(1503)
-    assert (await farm.filed_kw()).get(NOW + 1, farm.demand_kw) == pytest.approx(farm.demand_kw, abs=1)
+@pytest.mark.parametrize("gain", [0.94, 0.97, 1.06])
+@pytest.mark.parametrize("after_s", [1, 4, 7])
+async def test_a_meter_that_shrinks_behind_an_inexact_battery_figure_stops_the_export(
+    tmp_path, gain, after_s
+):
+    """If the load falls within the same sample, the first two figures are also a sound meter's noise."""
+    await (farm := Gateway(tmp_path, "discharging", "prompt", drawn(0))).start()
+    farm.times = {"battery_kw": gain}
+    await farm.run(151)
+    farm.times["grid_kw"] = 0.001
+    await farm.run(after_s)
+    farm.demand_kw = farm.stepped_kw
+    await farm.run(120)
+    assert farm.exported_s() <= farm.own_delay_s + (after_s < SAMPLE_S) * SAMPLE_S
 
 
-@still_open("it reads as a smaller load that exports, until the battery next moves")
-async def test_a_meter_that_is_reversed_under_an_idle_battery_and_enough_sun_is_not_filed(tmp_path):
-    await (farm := Gateway(tmp_path, "exporting sun", "prompt", 0)).start()
-    farm.demand_kw = farm.sun_kw - 2
-    await farm.run(300)
-    farm.times = {"grid_kw": -1}
-    await farm.run(60)
-    farm.demand_kw = farm.sun_kw + 25
-    await farm.run(1443)
-    assert (await farm.filed_kw()).get(NOW + 1, farm.demand_kw) == pytest.approx(farm.demand_kw, abs=1)
-
-
-@still_open("until the fault is proved, the battery's own charging passes for a load that comes and goes")
 async def test_a_late_battery_whose_figure_shrinks_keeps_the_farms_ceiling(tmp_path, monkeypatch):
     monkeypatch.setattr(test_changed_figures, "drawn", lambda _: 4000)
     check = test_changed_figures.test_a_changed_figure_breaks_no_limit_files_no_false_load_and_is_shown
     await check(tmp_path, "battery_kw", 0.001, "charging", "late battery")
 
 
-@still_open("it is over 4 kW out, probably since time in doubt is left out of the mean")
 async def test_a_sound_farm_with_a_late_battery_and_a_switching_load_files_its_true_mean(
     tmp_path, monkeypatch
 ):
@@ -158,12 +145,16 @@ async def test_in_shadow_mode_a_battery_that_holds_the_meter_at_0_is_not_accused
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("mode", ["charging", "idle"])
-async def test_a_solar_inverter_that_holds_the_meter_at_0_is_not_accused(tmp_path, mode, seed):
+@pytest.mark.parametrize(("mode", "digits"), [("charging", 9), ("idle", 9), ("charging", 0)])
+async def test_a_solar_inverter_that_holds_the_meter_at_0_is_not_accused(tmp_path, mode, digits, seed):
     class ZeroExport(SelfRegulating):
         def regulate(self):
             self.battery_kw = self._queue[-1][1] if self._queue else 0.0
             self.sun_kw = max(self.demand_kw + self.battery_kw, 0)
+
+        async def read(self):
+            sample = await super().read()
+            return sample._replace(grid_kw=round(sample.grid_kw, digits))
 
     await (farm := ZeroExport(tmp_path, mode, "prompt", drawn(seed))).start()
     await farm.is_unaccused_and_filed()

@@ -15,7 +15,7 @@ from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack
-from lowmere.core.grid.history import KEPT
+from lowmere.core.grid.history import KEPT, UNSOUND
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Sealed
@@ -140,8 +140,11 @@ class BufferedWriter:
             # First, so that an import in between is not taken for one that these readings hold.
             imports = await asyncio.to_thread(self._database.mark_of_imports)
             readings = await asyncio.to_thread(self._database.readings, first, now)
+            unproved = await asyncio.to_thread(self._database.unproved, first, now)
             held = [entry for entry in reversed(self._entries.values()) if entry.means.covered_s >= ENOUGH_S]
+            unproved |= {entry.means.interval for entry in self._entries.values() if entry.is_unproved}
         readings |= {entry.means.interval: entry.reading for entry in held}
+        readings |= dict.fromkeys(unproved, UNSOUND)
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
         return first, kw[:, 0], kw[:, 1], imports
 

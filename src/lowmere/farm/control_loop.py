@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import logging
 import math
-import secrets
 
 from lowmere.core.control import tracking
 from lowmere.core.control.checks import DeviceChecks, Devices
 from lowmere.core.control.decide import COMMAND_TIMEOUT_S, Decision, whole_hold_s
 from lowmere.core.control.health import Condition
+from lowmere.core.control.misreadings import Misreading
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
@@ -18,8 +18,7 @@ from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.devices.units import stored_kwh
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
-from lowmere.farm.measured import IntervalRecord, PartRecorder
-from lowmere.farm.repricing import GuessedSaving, true_prices
+from lowmere.farm.recording import Recorder
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -47,8 +46,7 @@ class ControlLoop:
         self.command = BatteryCommand({})  # of the last turn
         self.sample = Sample(math.nan, math.nan, math.nan, math.nan, "", -math.inf)  # of the last turn
         self.backup, self._devices = backup, devices
-        self._recorder = PartRecorder()
-        self._run = secrets.token_hex(8)
+        self._recorder = Recorder(writer, devices.is_shadow)
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = devices.is_shadow
         self.battery.checks = self._checks = DeviceChecks(devices, self.battery.health, self.battery.response)
@@ -69,10 +67,9 @@ class ControlLoop:
             last = records[0]
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
-                tracking.resume(
-                    state, resumed := last.means if last.shadow == self._devices.is_shadow else idle
-                )
-                self._recorder = PartRecorder(resumed)
+                resumed = last.means if last.shadow == self._devices.is_shadow else idle
+                tracking.resume(state, resumed)
+                self._recorder.start_after(resumed)
             self.battery.stored_kwh = last.stored_kwh
         await self.recall()
 
@@ -123,12 +120,9 @@ class ControlLoop:
         self.command = command = self._round_client.turn(cautious)
         self._writer.outlook = self._round_client.machine.limits.outlook
         self._writer.tariff_id = self.battery.site.tariff_id
-        for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
-            if self.battery.health.is_gap:  # The time is a gap, and the next part starts after it.
-                self._recorder = PartRecorder(each)
-            else:
-                self._record(each, sample)
-        self.remark = "" if command.troubles else sample.trouble or self._still_meter_remark()
+        if command.is_tracked:
+            self._record(sample)
+        self.remark = "" if command.troubles else sample.trouble or self._remark()
         troubles = await self._send(command.decision) | await self._limit_solar(command) | command.troubles
         self.battery.has_own_programme = self._has_own_programme
         troubles |= self.battery.health.troubles
@@ -165,21 +159,22 @@ class ControlLoop:
             and not self._devices.is_shadow
         )
 
-    def _record(self, means: tracking.IntervalMean, sample: Sample) -> None:
-        writer, is_confirmed = self._writer, self._round_client.is_clock_confirmed
-        part, assumed = self._recorder.part(self._clock.now_s(), means, sample)
-        writer.note(
-            IntervalRecord(part, sample.stored_kwh, self._devices.is_shadow, is_confirmed, assumed, self._run)
-        )
-        if sample.battery_kw and not self._devices.is_shadow:
-            tariff_id = writer.tariff_id if true_prices(writer.outlook, means.interval) else None
-            begun = [(each.interval, each.tariff_id) for each in writer.guesses[-1:]]
-            is_begun = (means.interval, tariff_id) in begun
-            so_far = writer.guesses.pop() if is_begun else GuessedSaving(means.interval, tariff_id=tariff_id)
-            writer.guesses.append(so_far.plus(sample, self._recorder.sampled_s, self.battery.inputs.targets))
+    def _record(self, sample: Sample) -> None:
+        battery, means = self.battery, tracking.interval_means(self.battery.control_state)
+        if doubts := self._checks.doubts(sample, battery.site, battery.history, means[-1].interval):
+            now_s, is_confirmed = self._clock.now_s(), self._round_client.is_clock_confirmed
+            self._recorder.record(now_s, means, sample, doubts, battery.inputs.targets, is_confirmed)
+        else:
+            self._recorder.start_after(means[-1])
 
-    def _still_meter_remark(self) -> str:
-        return Condition.AWAITS_METER.why if Condition.AWAITS_METER in self.battery.health else ""
+    def _remark(self) -> str:
+        if Condition.AWAITS_METER in self.battery.health:
+            return Condition.AWAITS_METER.why
+        causes = self._recorder.unproved.causes(before=int(self._interval) - 1)
+        words = " and ".join(each.words for each in Misreading if each in causes)
+        return (
+            words and f"recent demand is not yet counted, since {words}: compare it with the device's display"
+        )
 
     async def _read(self) -> Sample:
         try:

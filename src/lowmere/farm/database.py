@@ -26,6 +26,7 @@ from lowmere.farm.measured import (
     IntervalRecord,
     Readings,
     add_part,
+    unproved_intervals,
     with_assumptions,
 )
 from lowmere.farm.repricing import GuessedSaving, correct, reprice
@@ -121,6 +122,7 @@ class FarmDatabase:
                 if entry.means.interval % DAY == 0:
                     _prune(database, "measured")
                     _prune(database, "unconfirmed")
+                    _prune(database, "unproved")
                     _prune(database, "parts", KEPT_PARTS)
             reprice(database, guesses, outlook)
             _prune(database, "guessed", 7 * DAY)
@@ -185,6 +187,11 @@ class FarmDatabase:
             known = _imported(database, first - 7 * DAY, end) | _measured(database, first - 7 * DAY, end)
             measured = with_assumptions(database, _measured(database, first, end), known)
             return _imported(database, first, end) | measured
+
+    def unproved(self, first: int, end: int) -> set[int]:
+        """The intervals that were measured, but are left out of `readings` until they are proved."""
+        with self._open() as database:
+            return unproved_intervals(database, first, end) - _imported(database, first, end).keys()
 
     def positive(self, column: Literal["demand_kw", "solar_kw"], first: int) -> tuple[int, float]:
         """In how many measured intervals from `first` on a power was over 0, and its highest mean."""
@@ -280,7 +287,10 @@ def _row(sent: SentMessage) -> tuple[object, ...]:
 def _measured(database: sqlite3.Connection, first: int, end: int) -> Readings:
     query = "SELECT interval, demand_kw, solar_kw FROM measured WHERE interval >= ? AND interval < ?"
     rows = database.execute(f"{query} AND covered_s >= {ENOUGH_S}", [first, end])
-    return {interval: (demand_kw, solar_kw) for interval, demand_kw, solar_kw in _numbers(rows)}
+    unproved = unproved_intervals(database, first, end)
+    return {
+        interval: (demand, solar) for interval, demand, solar in _numbers(rows) if interval not in unproved
+    }
 
 
 def _imported(database: sqlite3.Connection, first: int, end: int) -> Readings:

@@ -23,11 +23,13 @@ _SAMPLE_GAP_S = 5.0  # A part's first sample stands for the time before it.
 Readings = dict[int, tuple[float, float]]  # interval: demand and solar in kW
 
 # They are made at a write, since a logbook of this format may lack them. `unconfirmed` has the intervals that
-# were dated by the farm's clock alone. A part's powers are in kW times seconds.
+# were dated by the farm's clock alone. A part's powers are in kW times seconds. `unproved` has the parts so
+# marked.
 TABLES = (
     "CREATE TABLE IF NOT EXISTS unconfirmed (interval INTEGER PRIMARY KEY)",
     """CREATE TABLE IF NOT EXISTS parts (interval, began_s, run, covered_s, demand, solar, battery, saving,
     assumed_demand, assumed_solar, UNIQUE (interval, began_s, run))""",
+    "CREATE TABLE IF NOT EXISTS unproved (interval, began_s, run, UNIQUE (interval, began_s, run))",
 )
 
 
@@ -41,6 +43,7 @@ class IntervalRecord(NamedTuple):
     # On top of the means: the sun behind a silent inverter, and what an uncommanded battery charged.
     assumed: Flows = Flows()
     run: str = ""  # of the controller. A computer with no clock battery may start at the same time twice.
+    is_unproved: bool = False  # A figure may have been misread, so the cap check must not count on it.
 
     @property
     def reading(self) -> tuple[float, float]:
@@ -90,6 +93,7 @@ def add_part(database: sqlite3.Connection, record: IntervalRecord) -> None:
         ):
             return
         database.execute("DELETE FROM parts WHERE interval = ?", key[:1])
+        database.execute("DELETE FROM unproved WHERE interval = ?", key[:1])
         row = None
     began_s, shadow, totals = part.began_s, record.shadow, _totals(part)
     if row:
@@ -105,10 +109,22 @@ def add_part(database: sqlite3.Connection, record: IntervalRecord) -> None:
     database.execute(
         "INSERT OR REPLACE INTO parts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", (*key, *_totals(part), *assumed)
     )
+    if record.is_unproved:
+        database.execute("INSERT OR IGNORE INTO unproved VALUES (?, ?, ?)", key)
+    else:
+        database.execute("DELETE FROM unproved WHERE interval = ? AND began_s = ? AND run = ?", key)
     if record.is_clock_confirmed:
         database.execute("DELETE FROM unconfirmed WHERE interval = ?", key[:1])
     elif not row:
         database.execute("INSERT OR IGNORE INTO unconfirmed VALUES (?)", key[:1])
+
+
+def unproved_intervals(database: sqlite3.Connection, first: int, end: int) -> set[int]:
+    """The intervals from `first` until before `end` that have an unproved part."""
+    if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'unproved'").fetchone():
+        return set()
+    query = "SELECT interval FROM unproved WHERE interval >= ? AND interval < ?"
+    return {interval for (interval,) in database.execute(query, (first, end))}
 
 
 def with_assumptions(database: sqlite3.Connection, measured: Readings, known: Readings) -> Readings:

@@ -5,8 +5,9 @@ import math
 import numpy as np
 
 from lowmere.core.control.commands import Command, CommandHistory
-from lowmere.core.control.health import Condition, Finding, least_step_kw
+from lowmere.core.control.health import TENTH, Condition, Finding, least_step_kw
 from lowmere.core.control.meter_validator import LAG_S
+from lowmere.core.control.setpoint_step import KILO, MATCH, matches
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
@@ -48,7 +49,7 @@ class _Stall:
         self._unmoved_kwh += min(max(told_kw, 0.0), _plain_kw(site)) * elapsed_s / 3600
         self._unmoved_kwh *= is_idle and sample.stored_kwh == was_kwh
         # A figure in the wrong unit shows even a small command, 1,000 times smaller.
-        is_shrunk = told_kw > LEAST_KW and abs(1000 * abs(sample.battery_kw) / told_kw - 1) < DERATED
+        is_shrunk = told_kw > LEAST_KW and abs(KILO * abs(sample.battery_kw) / told_kw - 1) < DERATED
         if not is_idle or is_at_end or now_s > self._asked_s + FORGET_S:
             self.told_kw, self._since_s, self._asked_s, self._asked_for_s = 0.0, math.inf, math.inf, 0.0
         elif is_shrunk or told_kw > (0.0 if self.told_kw and self.verb == "charge" else _plain_kw(site)):
@@ -90,6 +91,7 @@ class BatteryResponse:
         self._unshown_s = [0.0, 0.0]  # of discharge and of charging, asked for since they last changed
         self._withheld_kw = 0.0  # from the next command
         self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
+        self._is_faint = False  # Its figure has moved to a thousandth of a setpoint, and stayed that small.
         self._stalls = _Stall("charge"), _Stall("discharge")
         self.trouble = ""  # how it ignores its setpoints, if it does
 
@@ -118,6 +120,9 @@ class BatteryResponse:
         if self._is_unseen(is_charging=wanted_kw > 0):
             self._withheld_kw = wanted_kw
             return [Finding(Condition.CHARGE_UNSEEN if wanted_kw > 0 else Condition.DISCHARGE_UNSEEN)]
+        if self._is_faint and (over_kw := abs(wanted_kw) - TENTH * least_step_kw(site.battery.kw)) > 0:
+            self._withheld_kw = math.copysign(over_kw, wanted_kw)  # Its own power would pass for load.
+            return [Finding(Condition.POWER_FAINT)]
         if wanted_kw < -_plain_kw(site) and self._last and self._stalls[1].is_found(self._last[0]):
             self._withheld_kw = wanted_kw + _plain_kw(site)  # Discharge that no figure shows hides demand.
             return [Finding(Condition.STALLED, discharge_kw=_plain_kw(site))]
@@ -144,6 +149,7 @@ class BatteryResponse:
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
         self._time_still_figures(now_s, sample, site)
         if self._last:
+            self._watch_unit(self._last[1], sample, site)
             least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s)
             for stall, told_kw in zip(self._stalls, (least_kw, -most_kw), strict=True):
                 stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
@@ -155,6 +161,16 @@ class BatteryResponse:
                     f"the battery ignores its commands: it has been idle since it was told to {stall.verb} "
                     f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0, or in a wrong unit"
                 )
+
+    def _watch_unit(self, was_kw: float, sample: Sample, site: Site) -> None:
+        faint_kw, step_kw = (1 + MATCH) * site.battery.kw / KILO, least_step_kw(site.battery.kw)
+        if abs(sample.battery_kw) > faint_kw:
+            self._is_faint = False
+        elif KILO * abs(sample.battery_kw - was_kw) > step_kw:
+            told_kw = self.commands.sent_kw(sample.taken_s - self.assumed_s - RESPONSE_STEP_S)
+            may_have_stopped = abs(was_kw) > faint_kw and any(abs(kw) < step_kw for kw in told_kw)
+            is_told = any(abs(kw) > step_kw and matches(KILO * sample.battery_kw, kw) for kw in told_kw)
+            self._is_faint |= is_told and not may_have_stopped
 
     def _time_still_figures(self, now_s: float, sample: Sample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.

@@ -7,6 +7,7 @@ from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.cross_check import CrossCheck
 from lowmere.core.control.dispatch import has_battery
 from lowmere.core.control.health import Condition, Finding, Health, Trust, present
+from lowmere.core.control.misreadings import Doubts, MisreadingWatch
 from lowmere.core.control.rescaled import RescaleWatch
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.grid.samples import Sample
@@ -32,6 +33,7 @@ class DeviceChecks:
         self._devices, self._health, self._response = devices, health, response
         self._rescale_watch = RescaleWatch(is_live=not devices.is_shadow)
         self.cross_check = CrossCheck(health, response.commands)
+        self._misreadings = MisreadingWatch(health)
 
     def believed(self, sample: Sample, site: Site) -> Sample:
         """Take a sample. It is returned without any figure that is false."""
@@ -63,6 +65,15 @@ class DeviceChecks:
             sentence = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
             found.append(Finding(Condition.UNTRIED, sentence))
         return found
+
+    def doubts(self, sample: Sample, site: Site, history: MeterHistory, interval: int) -> Doubts | None:
+        """How the demand of a sample that was believed may still be wrong. None if it is a gap."""
+        if any(each.part and each.is_gap for each in self._health.found) or Condition.STOPPED in self._health:
+            self._misreadings = MisreadingWatch(self._health)  # Nothing from before a fault can be proved.
+        if self._health.is_gap:
+            return None
+        is_followed = self.cross_check.followed_s == sample.taken_s
+        return self._misreadings.sampled(sample, site, lambda: history.week_before(interval), is_followed)
 
 
 def _is_in_watts(grid_kw: float, site: Site, history: MeterHistory, interval: int) -> bool:

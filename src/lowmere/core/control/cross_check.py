@@ -46,6 +46,7 @@ class CrossCheck:
         self._health, self._commands = health, commands
         self.false_kw = 0.0  # the battery's figure, while it still shows a power that was disproved
         self._false_sentence = ""
+        self.followed_s = -math.inf  # when both figures were last seen to have followed a step
         self._moments: deque[Moment] = deque()
         self._steps: list[Step] = []
         self._least_step_kw = LEAST_MOVE_KW
@@ -61,8 +62,13 @@ class CrossCheck:
         is_running = bool(self._moments) and abs(self._moments[-1].battery_kw) >= self._least_step_kw
         is_negative = bool(self._moments) and self._moments[-1].draw_kw < self._moments[-1].battery_kw
         is_told = self._health.is_faulty and any(self._commands.sent_kw(self._commands.last.sent_s - KEPT_S))
-        is_undecided = is_told or (self._health.is_suspect and (is_running or is_negative))
-        found = present({Condition.TRIAL_UNDECIDED: is_undecided, Condition.OVERDUE: self._is_overdue})
+        found = present(
+            {
+                Condition.RUNS_WHILE_FAULTY: is_told,
+                Condition.RUNS_WHILE_SUSPECT: self._health.is_suspect and (is_running or is_negative),
+                Condition.OVERDUE: self._is_overdue,
+            }
+        )
         if self._eased_kw < math.inf:
             found.append(Finding(Condition.EASED, "", self._eased_kw, self._eased_kw))
         return found
@@ -250,7 +256,7 @@ class CrossCheck:
     def _pass(self, step: Step, now: Moment) -> None:
         """Both figures have followed a step. A load may have faked that, if the demand is left below 0."""
         self._steps.remove(step)
-        self._strikes = self._mirrored = 0
+        self._strikes, self._mirrored, self.followed_s = 0, 0, now.time_s
         is_passed = step.is_trial and now.draw_kw - now.battery_kw >= -abs(step.kw)
         self._health.note(Evidence.TRIAL_PASSED if is_passed else Evidence.FOLLOWED)
         lag_s = min(max(step.meter_followed_s - step.battery_moved_s, 0.0), TRAILS_S)

@@ -50,7 +50,8 @@ class Condition(Effect, Enum):
     ON_TRIAL = Effect("it is testing whether its figures agree", TENTH, TENTH)
     EASED = Effect("it is easing off to test its meter")
     OVERDUE = Effect("it is slow to stop")
-    TRIAL_UNDECIDED = Effect("its figures have yet to pass their test", is_gap=True)
+    RUNS_WHILE_FAULTY = Effect("its figures have yet to pass their test", is_gap=True)
+    RUNS_WHILE_SUSPECT = Effect("its meter has yet to pass its test")  # Demand is held back until it has.
     METER_DISPROVED = Effect("its meter did not follow it", part="meter", is_gap=True, is_unsummed=True)
     POWER_DISPROVED = Effect("its power figure did not follow it", part="battery")
     OVERRUN = Effect("it ran harder than it was told to", part="setpoint")
@@ -59,6 +60,7 @@ class Condition(Effect, Enum):
     # battery_response.py
     CHARGE_UNSEEN = Effect("no figure shows it charging", NONE, FULL)
     DISCHARGE_UNSEEN = Effect("no figure shows it discharging", FULL, NONE)
+    POWER_FAINT = Effect("its power figure may be 1,000 times too small", TENTH, TENTH)
     STALLED = Effect("it has not answered its commands to discharge")
     AWAITS_METER = Effect("the meter may be stuck, so slow charging waits for its figure to change", NONE)
     POWER_MAY_BE_HIDDEN = Effect("its power figure may be stuck at 0", is_gap=True)

@@ -57,21 +57,24 @@ def validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings):  # type: 
     state.largest_kw, state.largest_s, state.wild_since_s = max(largest_kw, figure_kw), uptime_s, math.inf
     if state.is_shadow:  # Only a battery that is commanded can test the meter.
         return SOUND, 1.0
-    return _stillness(state, uptime_s, grid_kw, battery_kw, ratings)
+    return _stillness(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
 
 
 @numba.njit(cache=True)
-def _stillness(state, uptime_s, grid_kw, battery_kw, ratings):  # type: ignore[no-untyped-def]
+def _stillness(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings):  # type: ignore[no-untyped-def]
     """Behind a stuck meter all charging looks free, and no load is seen."""
     if grid_kw != state.still_kw:
         state.still_kw, state.still_since_s, state.moved_s = grid_kw, uptime_s, math.inf
     still_s, plain_kw = uptime_s - state.still_since_s, max(PLAIN_MOVE * ratings.battery_kw, LEAST_MOVE_KW)
     if still_s <= LAG_S:
-        state.still_battery_kw = battery_kw
+        state.still_battery_kw, state.still_solar_kw = battery_kw, solar_kw
     elif abs(battery_kw - state.still_battery_kw) > plain_kw:
         state.moved_s = min(state.moved_s, uptime_s)
     if uptime_s - state.moved_s >= LAG_S:
         return STUCK, 0.0
+    if state.moved_s < math.inf and not grid_kw and abs(solar_kw - state.still_solar_kw) > plain_kw / 2:
+        # A solar inverter that holds the meter at 0 has taken up the battery's move.
+        state.still_since_s, state.moved_s, still_s = uptime_s, math.inf, 0.0
     if still_s < STILL_S or abs(state.still_battery_kw) <= plain_kw:
         return SOUND, 1.0
     return SOUND, max(1 - FIRST_EASING * 3 ** (min(still_s - STILL_S, LAG_S) / EASING_TRIPLES_S), 0.0)

@@ -14,14 +14,14 @@ from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.control.export import SOLAR_LATE_S
 from lowmere.core.control.health import Condition, Finding, least_step_kw, present
 from lowmere.core.control.meter_validator import LAG_S, NEGATIVE, explain
-from lowmere.core.control.setpoint_step import TRAILS_S, matches
+from lowmere.core.control.setpoint_step import KILO, TRAILS_S, matches
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, Sample
 from lowmere.core.grid.site import MOST_CONNECTIONS, Site
 
-KILO = 1000.0
 SIZES = 4.0  # times the larger of a farm's share and its battery's kW: more than it is likely to draw
 ERROR = 0.1  # of the solar's and the battery's power, which may be measured before the inverter's losses
 KEPT_S = SOLAR_LATE_S + LAG_S  # for which sound figures can be out of step
+DRIFT_KW = 1.0  # by which a steady load may change between samples
 GLITCHES = 3  # impossible figures in KEPT_S, which a sound meter may give
 _UNIT = "is its `unit` in [driver] W where the device gives kW?"
 
@@ -45,7 +45,8 @@ class RescaleWatch:
         self._is_in_doubt = False  # whether the last sample may be false, though no fault is proved yet
         self._is_out_of_step = False  # whether demand was lately below zero, as a late figure can make it
         self._recent: deque[Sample] = deque()
-        self._grid_kw: deque[float] = deque(maxlen=3)  # the meter's last figures, without repeats
+        self._changes: deque[Sample] = deque(maxlen=3)  # the meter's last figures, without repeats
+        self._finest_kw = math.inf  # the meter's smallest figure so far, other than 0
         self._changed_s = math.inf  # when the meter's figure last did
         # The last whole sample, and the last with a solar figure. A gateway is silent during its update.
         self._last: Sample | None = None
@@ -90,21 +91,28 @@ class RescaleWatch:
     def _watch_meter(self, now_s: float, sample: Sample, site: Site) -> None:
         """Under a battery that holds it near 0, only a meter's noise shows that it has shrunk."""
         grid_kw, step_kw, last = sample.grid_kw, least_step_kw(site.battery.kw), self._last or sample
-        if grid_kw not in self._grid_kw:
-            self._grid_kw.append(grid_kw)
+        if all(grid_kw != each.grid_kw for each in self._changes):
+            self._changes.append(sample)
         if grid_kw != last.grid_kw or not self._recent:
             self._changed_s = now_s
-        if abs(grid_kw) > (faint_kw := _faint_kw(site)):
+        # A coarse meter reads 0 in either unit, and then gives a figure that it could not have given before.
+        is_finer = not last.grid_kw and step_kw / KILO < -grid_kw < self._finest_kw / 2
+        self._finest_kw = min(self._finest_kw, abs(grid_kw) or math.inf)
+        if abs(grid_kw) > (faint_kw := faint_grid_kw(site)):
             self._faint_meter = None
             return
         if not self._recent:  # In the silence, the battery has stopped.
             last = last._replace(grid_kw=_load_kw(last) + sample.battery_kw, battery_kw=sample.battery_kw)
-        is_quiet = len(self._grid_kw) == 3 and max(self._grid_kw) - min(self._grid_kw) < step_kw / KILO
+        is_quiet = _is_quiet(self._changes, step_kw)
         is_held = bool(grid_kw) and now_s > self._changed_s + TRAILS_S  # A coarse meter has no noise.
         is_batterys = abs(sample.battery_kw - last.battery_kw) > abs(last.grid_kw) / 2
         has_shrunk = _has_shrunk(last.grid_kw, grid_kw, step_kw) and not is_batterys
+        # A battery whose own figure is a few percent out holds the meter a little off 0.
+        was_near = (
+            bool(grid_kw) and abs(last.grid_kw) > faint_kw and abs(KILO * grid_kw - last.grid_kw) < DRIFT_KW
+        )
         # A battery that is not commanded may hold the meter near 0 by itself, and can't be used as a test.
-        is_suspect = self._is_live and (is_quiet or (is_held and grid_kw < 0))
+        is_suspect = self._is_live and (is_quiet or is_finer or was_near or (is_held and grid_kw < 0))
         if not self._faint_meter and (is_suspect or has_shrunk):
             first = self._recent[0] if self._recent else last
             is_unmoved = all(abs(each.grid_kw) <= faint_kw for each in self._recent)
@@ -132,7 +140,7 @@ class RescaleWatch:
             onset, self._is_in_doubt = None if is_shown else onset, self._is_in_doubt or not is_shown
             if onset and not self._recent:  # After a silence, no figure is still to catch up.
                 onset = onset._replace(proved_s=now_s)
-        self._faint_solar = onset if sample.solar_kw <= _most_kw(site) / KILO else None
+        self._faint_solar = onset if sample.solar_kw <= faint_solar_kw(site) else None
 
     def _solar_trouble(self, now_s: float, sample: Sample, site: Site) -> str:
         # What is impossible in either sign is the validator's.
@@ -164,7 +172,7 @@ class RescaleWatch:
 
 def _judged(onset: _Onset, now_s: float, sample: Sample, site: Site, is_quiet: bool) -> _Onset | None:
     """A doubt of the meter, after one more sample in which it reads almost 0. None if that is explained."""
-    was, least_kw = onset.sample, max(3 * _faint_kw(site), LEAST_KW)
+    was, least_kw = onset.sample, max(3 * faint_grid_kw(site), LEAST_KW)
     battery_kw, solar_kw = sample.battery_kw - was.battery_kw, sample.solar_kw - was.solar_kw
     if abs(was.grid_kw) > least_step_kw(site.battery.kw):
         if now_s < onset.proved_s and matches(solar_kw - battery_kw, was.grid_kw):  # a late figure
@@ -180,6 +188,13 @@ def _judged(onset: _Onset, now_s: float, sample: Sample, site: Site, is_quiet: b
     return onset
 
 
+def _is_quiet(changes: deque[Sample], step_kw: float) -> bool:
+    """Whether three figures of the meter, made 1,000 times larger, would be a steady draw or load."""
+    draws_kw = [KILO * each.grid_kw for each in changes]
+    loads_kw = [KILO * each.grid_kw - each.battery_kw for each in changes]
+    return len(changes) == 3 and any(max(kw) - min(kw) < step_kw for kw in (draws_kw, loads_kw))
+
+
 def _has_shrunk(was_kw: float, now_kw: float, least_kw: float) -> bool:
     return abs(was_kw) > least_kw and matches(KILO * now_kw, was_kw)
 
@@ -188,11 +203,11 @@ def _load_kw(sample: Sample) -> float:
     return sample.grid_kw - sample.battery_kw
 
 
-def _faint_kw(site: Site) -> float:
+def faint_grid_kw(site: Site) -> float:
     """The most that a meter is likely to read if it is 1,000 times too small."""
     return min(2 * max(site.connection_kw), SIZES * max(site.share_kw, site.battery.kw)) / KILO
 
 
-def _most_kw(site: Site) -> float:
-    """The most solar that the farm could export, store and use."""
-    return sum(site.connection_kw) + site.battery.kw
+def faint_solar_kw(site: Site) -> float:
+    """A thousandth of the most solar that the farm could export, store and use."""
+    return (sum(site.connection_kw) + site.battery.kw) / KILO

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
+KILO = 1000.0  # by which a figure in the wrong unit is out
 TRAILS_S = 11.0  # by which one sound figure may trail the other
 MATCH, STILL = 0.25, 0.1  # parts of a step: the error of a figure that follows it, and of one that stays put
 

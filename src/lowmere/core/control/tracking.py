@@ -52,6 +52,7 @@ STATE = np.dtype(
         ("still_kw", "f8"),  # the meter's last figure
         ("still_since_s", "f8"),  # since when it has not changed
         ("still_battery_kw", "f8"),  # the battery's power that goes with it
+        ("still_solar_kw", "f8"),  # and the solar's
         ("moved_s", "f8"),  # when the battery left that power
     ]
 )

@@ -23,6 +23,7 @@ EQUAL_KW = 1e-6  # Means of equal samples differ by rounding, and no meter shows
 SPIKE = 3.0  # times the farm's ordinary peak
 LONGEST_SPIKE = 3  # intervals; a longer one is taken for real load
 WEEK = WEEK_DAYS * DAY
+UNSOUND = -1.0, 0.0  # a demand and solar that stand for a reading which was taken, but may be wrong
 
 
 class Week(NamedTuple):
