@@ -8,6 +8,7 @@ from pytest import approx
 
 from tests.devices.sunspec import CurtailedFarm, StorageFarm, SunSpecFarm
 from tests.drivers.rig import opened, until
+from tests.open_bugs import still_open
 
 
 @pytest.mark.parametrize("own_kw", [-30.0, 25.0])
@@ -33,6 +34,17 @@ async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_the_
             await driver.command(70, 60)
             await driver.command(last_kw, 1)
             await until(lambda: farm.battery_kw == farm.controls.StorCtl_Mod.value == 0)
+            farm.own_kw = 25.0
+            assert farm.battery_kw == 0
+
+
+@still_open("`ChaGriSet` has no timeout, and a battery can't charge from the grid without it")
+async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_a_crash_in_mid_charge():
+    with StorageFarm() as farm:
+        farm.solar_kw = 0.0
+        async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
+            await driver.command(70, 1)
+            await until(lambda: farm.controls.StorCtl_Mod.value == 0)
             farm.own_kw = 25.0
             assert farm.battery_kw == 0
 
