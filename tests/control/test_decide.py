@@ -17,7 +17,7 @@ def decided(stepped_kw, *findings, lease=None, **rooms_kw):
         state[name] = rooms_kw.get(name, math.inf)
     state["setpoint_kw"] = stepped_kw
     health.update(0.0, findings)
-    decision = decide(state, RATED_KW, health, lease or Lease())
+    decision = decide(state, RATED_KW, health, lease or Lease(), rooms_kw.get("site_limit_kw", math.inf))
     assert state["setpoint_kw"] == decision.setpoint_kw
     return decision.setpoint_kw, decision.reason
 
@@ -34,6 +34,7 @@ def test_of_several_conditions_the_lowest_bound_each_way_is_applied_and_named(or
     ("rooms_kw", "reason"),
     [
         ({"connection_room_kw": 20.0}, Limit.CONNECTION),
+        ({"connection_room_kw": 20.0, "site_limit_kw": 20.0}, Limit.SITE),
         ({"draw_room_kw": 20.3}, Limit.DRAW),
         ({"grant_kw": 20.0}, Limit.GRANT),
         ({"connection_room_kw": 30.0, "draw_room_kw": 30.0, "grant_kw": 30.0}, None),

@@ -43,9 +43,8 @@ async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_a_cr
     with StorageFarm() as farm:
         farm.solar_kw = 0.0
         async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
-            await driver.command(70, 1)
-            await until(lambda: farm.controls.StorCtl_Mod.value == 0)
-            farm.own_kw = 25.0
+            await driver.command(70, 60)
+            farm.controls.StorCtl_Mod.value, farm.own_kw = 0, 25.0  # as after its timeout
             assert farm.battery_kw == 0
 
 

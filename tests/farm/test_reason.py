@@ -36,6 +36,7 @@ def in_fallback(**changes) -> Situation:
         ({"is_cut_off": True}, "to give back this quarter-hour's charge, since it can't reach the co-op"),
         ({"is_cut_off": True, "is_refused": True}, "since it has been turned away by the co-op"),
         ({"load_kw": 58.0}, "to keep the farm within its fixed share"),
+        ({"load_kw": 58.0, "bounds": Bounds(55.0, 55.0, 55.0, site_limit_kw=55.0)}, "within its own limit"),
         ({"mean_load_kw": 58.0}, "to make up for load above the farm's fixed share earlier"),
         ({"grant_kw": -3.0}, "to relieve the feeder"),
         ({"grant_kw": -3.0, "site": replace(SITE, branch_id="mill")}, "its branch (mill) or the feeder"),

@@ -1,7 +1,7 @@
 """Why a battery gets its setpoint. `decide` is the only place that sets it. Pure: no I/O, and no memory.
 
 1. The plan wants a power, and the compiled step (`step.py`) keeps that within the farm's `Limit`s: its
-   connection, the co-op's limit on its draw, and its grant. Studies run only this step.
+   connection, its own timed limit, the co-op's limit on its draw, and its grant. Studies run only this step.
 2. Each condition that a check has found bounds the power, by its row in `health.py`.
 3. A battery that answers late must leave its grant early.
 
@@ -25,6 +25,7 @@ class Limit(Enum):
     """What bounds a sound battery. Each value is for the farmer, after "It is held back, as"."""
 
     CLOSED = "the co-op has not opened charging at this time"
+    SITE = "the farm is drawing all that its own limit from the network allows at this time"
     CONNECTION = "the farm's connection can take no more"
     DRAW = "the farm is drawing all that the co-op's limit allows"
     GRANT = "{network} has no more room for it for now"
@@ -57,7 +58,9 @@ class Decision(NamedTuple):
     reason: Limit | Condition | None = None  # the bound that it has reached; None if it follows its plan
 
 
-def decide(state: Any, rated_kw: float, health: Health, lease: Lease) -> Decision:
+def decide(
+    state: Any, rated_kw: float, health: Health, lease: Lease, site_limit_kw: float = math.inf
+) -> Decision:
     """The battery's setpoint, after the control step has left its own result in `state`."""
     stepped_kw, step_kw = float(state["setpoint_kw"]), least_step_kw(rated_kw)
     bounds = [
@@ -71,7 +74,8 @@ def decide(state: Any, rated_kw: float, health: Health, lease: Lease) -> Decisio
         setpoint_kw, reason = firm_kw, Limit.GRANT_ENDING
     state["setpoint_kw"] = setpoint_kw  # The next step, and the next grant, build on it.
     must_stop = Condition.STOPPED in health or (Condition.OVERDUE in health and not setpoint_kw)
-    return Decision(setpoint_kw, hold_s, must_stop, reason or _reached_limit(state, stepped_kw, rated_kw))
+    reason = reason or _reached_limit(state, stepped_kw, rated_kw, site_limit_kw)
+    return Decision(setpoint_kw, hold_s, must_stop, reason)
 
 
 def _lowest(wanted_kw: float, bounds: list[Bound]) -> tuple[float, Limit | Condition | None]:
@@ -83,13 +87,15 @@ def _lowest(wanted_kw: float, bounds: list[Bound]) -> tuple[float, Limit | Condi
     return math.copysign(most_kw, wanted_kw) + 0.0, reason  # never -0.0
 
 
-def _reached_limit(state: Any, stepped_kw: float, rated_kw: float) -> Limit | None:
-    """The limit on charging that the step has reached. The plan knows the first three, and stops short."""
+def _reached_limit(state: Any, stepped_kw: float, rated_kw: float, site_limit_kw: float) -> Limit | None:
+    """The limit on charging that the step has reached. A plan that knows of one stops just short."""
     near_kw = stepped_kw + max(NEAR * rated_kw, NEAR_KW)
     if stepped_kw < -NEAR_KW:
         return None
     if state["draw_room_kw"] == -math.inf:
         return Limit.CLOSED
+    if site_limit_kw - state["load_kw"] <= near_kw:
+        return Limit.SITE
     if state["connection_room_kw"] <= near_kw:
         return Limit.CONNECTION
     if state["draw_room_kw"] <= near_kw:

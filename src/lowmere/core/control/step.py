@@ -75,6 +75,7 @@ class Bounds(NamedTuple):
     export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
     export_kw: float = 0.0  # the connection that way
     needed_export_kw: float = 0.0  # what it may export with no lease, since an import cap needs that solar
+    site_limit_kw: float = math.inf  # its own timed limit, which `share_kw` and `import_kw` already include
 
 
 class StepInputs(NamedTuple):

@@ -211,7 +211,9 @@ class BatteryController:
             self._believed = -math.inf, 0.0, 0.0
         if command.is_tracked and Condition.OUT_OF_STEP in self.health:  # It idles, but no part is at fault.
             command = command._replace(troubles={})
-        return command._replace(decision=decide(self.control_state, self.site.battery.kw, self.health, lease))
+        site_limit_kw = (command.bounds or IDLE.bounds).site_limit_kw
+        decision = decide(self.control_state, self.site.battery.kw, self.health, lease, site_limit_kw)
+        return command._replace(decision=decision)
 
     def _stepped(
         self, moment: Clocks, sample: Sample, clock_trouble: str
