@@ -15,12 +15,13 @@ import math
 from collections import deque
 from collections.abc import Callable
 from enum import Enum
+from itertools import pairwise
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.control.export import SOLAR_LATE_S
 from lowmere.core.control.health import Condition, Health, Trust, least_step_kw
-from lowmere.core.control.rescaled import DRIFT_KW, ERROR, faint_grid_kw, faint_solar_kw
+from lowmere.core.control.rescaled import DRIFT_KW, ERROR, SIZES, faint_grid_kw, faint_solar_kw
 from lowmere.core.control.setpoint_step import KILO, MATCH, matches
 from lowmere.core.control.tracking import LONGEST_GAP_S
 from lowmere.core.grid.history import Week
@@ -141,7 +142,7 @@ class MisreadingWatch:
             case Misreading.GRID_REVERSED:
                 is_proved = is_followed
             case Misreading.GRID_TOO_SMALL:
-                is_proved = abs(now.grid_kw) > faint_grid_kw(site)
+                is_proved = abs(now.grid_kw) > faint_grid_kw(site) or self._is_noise(site)
             case Misreading.SOLAR_TOO_SMALL:
                 is_proved = now.solar_kw > faint_solar_kw(site)
             case Misreading.SOLAR_TOO_LARGE:
@@ -151,6 +152,12 @@ class MisreadingWatch:
             or self._has_followed_move(misreading, step_kw)
             or self._is_impossible(misreading, step_kw)
         )
+
+    def _is_noise(self, site: Site) -> bool:
+        """Whether the meter, made 1,000 times larger, would jump by the farm's whole size at most samples."""
+        size_kw, recent = faint_grid_kw(site) / SIZES, self._recent
+        jumps = sum(abs(now.grid_kw - last.grid_kw) > size_kw for last, now in pairwise(recent))
+        return recent[-1].taken_s - recent[0].taken_s > SOLAR_LATE_S and jumps > len(recent) / 2
 
     def _has_followed_move(self, misreading: Misreading, step_kw: float) -> bool:
         """Whether the battery or the sun has moved, and the demand stayed as shown, but not as misread."""
