@@ -1,0 +1,25 @@
+# One decide() at a farm
+
+Date: 2027-01-10. Area: farm. Test: `tests/control/test_decide.py`.
+
+**Problem.** A battery's setpoint was written in seven places in three files. Four checks each cut it, two kept their own history of commands, and the farmer's reason was guessed afterwards
+from the figures. So a battery that a check held back was said to be "waiting for a better time".
+
+**Now.** Checks only report a `Condition`. `core/control/health.py` has one row for each, with what it allows, and the cross-check's states and transitions. `decide.py` takes the lowest
+bound, and returns its name. `commands.py` is the one history of commands. A `Sample` has its time.
+
+| option | result |
+|---|---|
+| Move the compiled step's bounds into `decide` | Studies call that step for each farm and tick, and have no checks. Not built. The step stores two of its bounds, and `decide` names the one that it has reached |
+| Give `DeviceSample` a time and a flag for solar | Built first. It changed the documented type's length, failed 11 drivers' tests, and would have changed an MQTT message. The controller has its own `Sample` instead |
+| One history of samples too | The checks see different samples: before and after a false figure is removed, and none during a pause. Not built |
+| `GuardedDriver` on the same history | It keeps only the last confirmed command, and also serves `farm check`. Left |
+
+**The match.** Seven of the eight reference traces are identical. `metered-export` has two more lines at its last instant, and has them without this change too. Those traces hardly reach the
+checks. So I also compared every command, fault, remark, live reading and record of 921 tests of faulty and sound farms. They are identical but for one remark in four tests: where both
+figures are frozen, it no longer also says that slow charging waits for the meter. `farm status` now gives the setpoint that was sent, where a late battery's grant ends early.
+
+**Size.** Gone are `SampleWithoutSolar`, `knows_solar`, `has_unproved_figure`, `is_meter_doubted`, three flags of the control loop, and the cross-check's own commands and fault.
+`can_curtail` stays, since it is a setting. LINES
+
+**Tests changed.** `GuardedDriver` now passes on a silent solar figure as NaN, and `Sample.of` makes it 0. Six assertions of drivers' tests follow that.
