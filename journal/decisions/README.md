@@ -9,11 +9,13 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A light load that tells the truth](a-light-load.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
+- 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
 - 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
+- 2027-01-10: [One decide() at a farm](one-decide-at-a-farm.md)
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)

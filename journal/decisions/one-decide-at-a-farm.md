@@ -20,6 +20,6 @@ checks. So I also compared every command, fault, remark, live reading and record
 figures are frozen, it no longer also says that slow charging waits for the meter. `farm status` now gives the setpoint that was sent, where a late battery's grant ends early.
 
 **Size.** Gone are `SampleWithoutSolar`, `knows_solar`, `has_unproved_figure`, `is_meter_doubted`, three flags of the control loop, and the cross-check's own commands and fault.
-`can_curtail` stays, since it is a setting. LINES
+`can_curtail` stays, since it is a setting. The source did not shrink: it grew by 350 lines, since the table, the names and their words are new, and the checks keep all their rules. The review expected 350 fewer.
 
 **Tests changed.** `GuardedDriver` now passes on a silent solar figure as NaN, and `Sample.of` makes it 0. Six assertions of drivers' tests follow that.

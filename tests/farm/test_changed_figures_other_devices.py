@@ -1,5 +1,7 @@
 """A figure's unit changes behind other devices, and sound meters that read almost 0 are not accused."""
 
+import random
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,7 @@ from lowmere.farm.control_loop import SAMPLE_S
 from tests.farm import test_changed_figures
 from tests.farm.rig import NOW
 from tests.farm.test_changed_figures import DEVICES, MODES, TRIAL_KW, Farm
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 pytestmark = pytest.mark.slow
@@ -105,6 +108,19 @@ async def test_a_sound_farm_with_a_late_battery_and_a_switching_load_files_its_t
         test_changed_figures.test_a_sound_farm_under_clouds_and_switching_loads_is_not_accused_and_is_filed
     )
     await check(tmp_path, "storing sun", "late battery", 0)
+
+
+@still_open("behind late figures, a switching load can move the meter against three steps in a row")
+async def test_a_sound_farm_with_late_figures_and_a_switching_load_is_never_accused(tmp_path):
+    await (farm := Gateway(tmp_path, "discharging", "late figures", 101)).start()
+    draw, sun_kw = random.Random("discharginglate figures101"), farm.sun_kw
+    while len(farm.rows) < 1100:
+        await farm.run(draw.randrange(1, 90))
+        if draw.random() < 0.5:
+            farm.demand_kw = draw.choice([0.5, 5, 15, 25, 30, 40, 55, 80])
+        else:
+            farm.sun_kw = sun_kw * draw.choice([1, 1, 0.5, 0.1, 0])
+    assert not any(farm.troubles)
 
 
 class SelfRegulating(Farm):
