@@ -95,6 +95,7 @@ class AlarmKind(StrEnum):
     CLOCKS_DIFFER = "clocks_differ", NOTICE
     FEEDER_GIVEN_UP = "feeder_given_up", NOTICE
     OUTSIDE_COPY_FAILING = "outside_copy_failing", ALARM
+    HISTORY_MISSING = "history_missing", NOTICE
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
     REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", NOTICE
 

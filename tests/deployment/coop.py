@@ -130,9 +130,14 @@ class CommandLine:
 class Coop(CommandLine):
     """A co-op whose keys and settings the test holds. Its replicas are not yet started."""
 
-    def __init__(self, folder, stack, replicas=1, feeders=(FEEDER,), round_s=3, timings=QUICK, log=None):
+    def __init__(
+        self, folder, stack, replicas=1, feeders=(FEEDER,), round_s=3, timings=QUICK, log=None, age_s=0
+    ):
         super().__init__(folder, stack, folder / "operator.toml", log)
-        self.keys, self.settings = CoopKeys.create(), Settings(time.time(), round_s=round_s, timings=timings)
+        self.keys, self.settings = (
+            CoopKeys.create(),
+            Settings(time.time() - age_s, round_s=round_s, timings=timings),
+        )
         operator, self.token = new_operator("engineer", "operator")
         meters = {feeder.feeder_id: METER_IDS for feeder in feeders if feeder.metered}
         bootstrap = Bootstrap(self.settings, tuple(feeders), (operator,), meters=meters)

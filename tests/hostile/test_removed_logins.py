@@ -76,7 +76,7 @@ async def test_a_read_that_is_held_up_shows_nothing_to_a_login_that_was_removed_
     token = await scene.add_login("leaver")
 
     async def remove(operations):
-        if operations and operations[0].key == layout.CHANGES:
+        if operations and operations[0].key.startswith(layout.CHANGES):
             await store_logins(scene)
 
     scene.own.before = remove

@@ -64,9 +64,9 @@ def test_a_wrong_byte_in_any_record_is_refused_and_one_in_a_mark_loses_nothing(t
 
 
 def test_a_record_from_another_file_is_not_taken_for_the_next(tmp_path):
-    ours, theirs = written(tmp_path / "a", [b"ours"]), written(tmp_path / "b", [b"them", b"stale"])
-    stale = (tmp_path / "b").read_bytes()[theirs.first_size :]
-    assert ours.size == theirs.first_size and read((tmp_path / "a").read_bytes() + stale) == [b"ours"]
+    ours, _ = written(tmp_path / "a", [b"ours"]), written(tmp_path / "b", [b"them", b"stale"])
+    stale = (tmp_path / "b").read_bytes()[ours.size :]
+    assert stale.endswith(b"stale") and read((tmp_path / "a").read_bytes() + stale) == [b"ours"]
 
 
 @pytest.mark.parametrize("is_during_the_sync", [False, True])

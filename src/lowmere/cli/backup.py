@@ -1,5 +1,6 @@
 """`lowmere backup`, `lowmere restore` and `lowmere recover`."""
 
+import contextlib
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -12,6 +13,7 @@ from lowmere.runtime.files import writing
 
 if TYPE_CHECKING:
     from lowmere.store.backup import Backup
+    from lowmere.store.backup_file import OpenBackup
     from lowmere.store.restore import Restored
 
 WORKERS_START_S = 60.0  # A restore may be run as soon as the replicas have been started.
@@ -21,25 +23,49 @@ Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 
 def backup(api: ApiClient, file: File) -> None:
     """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
-    from lowmere.store.backup import read_file, save, unpack
-    from lowmere.store.divergence import keep_if_it_has_more
+    from lowmere.store.backup_file import read_backup
+    from lowmere.store.record_log import replacing
 
     with writing(file):
         if file.exists() and not _is_a_backup(file):
             raise UserError(f"{file} is not a backup, so it was not replaced")
-        data = api.ask("GET", "backup", into=bytes)
-        taken = unpack(data)
-        has_earlier = file.exists() and file.stat().st_size
-        if has_earlier and (kept := keep_if_it_has_more(file, lambda: unpack(read_file(file)), taken)):
-            typer.echo(f"lowmere: the earlier {kept}", err=True)
-        save(file, taken)
-    result = {
-        "file": str(file),
-        "cluster_id": taken.cluster_id,
-        "keys": len(taken.values),
-        "bytes": len(data),
-    }
-    api.show(result, f"Backed up cluster {taken.cluster_id} to {file} ({len(data):,} bytes).")
+        with replacing(file) as draft:
+            api.ask("GET", "backup", into=bytes, save_to=draft)
+            draft.seek(0)
+            new = read_backup(draft)
+            if file.exists() and file.stat().st_size and (kept := _keep_if_it_has_more(file, new)):
+                typer.echo(f"lowmere: the earlier {kept}", err=True)
+    _warn_of_missing_history(file, new)
+    taken = new.backup
+    result = {"file": str(file), "cluster_id": taken.cluster_id, "keys": len(taken.values), "bytes": new.size}
+    api.show(result, f"Backed up cluster {taken.cluster_id} to {file} ({new.size:,} bytes).")
+
+
+def _keep_if_it_has_more(file: Path, new: "OpenBackup") -> str:
+    from lowmere.store.backup_file import open_backup
+    from lowmere.store.divergence import keep_if_it_has_more
+    from lowmere.store.segments import any_of
+
+    with contextlib.ExitStack() as stack:
+        sources = [new.source]
+
+        def read() -> "Backup":
+            old = stack.enter_context(open_backup(file))
+            sources.append(old.source)
+            if any(map(old.source, new.lacking)):
+                raise UserError("it holds history that no replica could give")
+            return old.backup
+
+        return keep_if_it_has_more(file, read, new.backup, any_of(sources))
+
+
+def _warn_of_missing_history(file: Path, opened: "OpenBackup") -> None:
+    if opened.lacking:
+        typer.echo(
+            f"lowmere: {file} names {len(opened.lacking):,} files of old history that it does not hold. "
+            "Nothing else is affected; see `lowmere status`",
+            err=True,
+        )
 
 
 def restore(
@@ -57,26 +83,35 @@ def restore(
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""
     import asyncio
 
-    from lowmere.store.backup import MAX_UPLOAD_BYTES, read_file, unpack
+    from lowmere.store.backup import MAX_UPLOAD_BYTES
+    from lowmere.store.backup_file import as_one_file, open_backup
     from lowmere.store.restore import Restored
 
-    try:
-        if not replica and file.stat().st_size > MAX_UPLOAD_BYTES:
+    def check_size(size: int) -> None:
+        if not replica and size > MAX_UPLOAD_BYTES:
             raise UserError(
                 f"{file} is larger than the {MAX_UPLOAD_BYTES >> 30} GiB that the API takes; "
                 "if it is a backup, restore it on a replica's machine, with --replica"
             )
-        saved = unpack(data := read_file(file))
-    except OSError as error:
-        raise UserError(f"can't read {file}: {error.strerror}") from None
-    except MemoryError:
-        raise UserError(f"{file} does not fit in this machine's memory") from None
-    if not yes:
-        typer.confirm("Prices that were changed since the backup will go back. Go on?", abort=True, err=True)
-    if replica:
-        done = asyncio.run(_restore_here(replica, saved, force))
-    else:
-        done = api.ask("POST", f"restore?force={force}", data, into=Restored)
+
+    with contextlib.ExitStack() as stack:
+        try:
+            check_size(file.stat().st_size)
+            saved = stack.enter_context(open_backup(file))
+        except OSError as error:
+            raise UserError(f"can't read {file}: {error.strerror}") from None
+        except MemoryError:
+            raise UserError(f"{file} does not fit in this machine's memory") from None
+        check_size(saved.size)
+        _warn_of_missing_history(file, saved)
+        if not yes:
+            typer.confirm(
+                "Prices that were changed since the backup will go back. Go on?", abort=True, err=True
+            )
+        if replica:
+            done = asyncio.run(_restore_here(replica, saved, force))
+        else:
+            done = api.ask("POST", f"restore?force={force}", as_one_file(saved), into=Restored)
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
@@ -111,20 +146,25 @@ def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
     show({"source": source}, json, f"Going on from the log of {source}.")
 
 
-async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
+async def _restore_here(path: Path, opened: "OpenBackup", force: bool) -> "Restored":
     """Restores through this machine's replica, whose certificate stands in for a login."""
+    import asyncio
+
     from msgspec.structs import replace
 
     from lowmere.replica.config import read_replica_config
+    from lowmere.replica.history import History
     from lowmere.replica.ownership.heartbeat import check_clock
     from lowmere.store.after_theft import add_login_if_none, for_review
     from lowmere.store.client import Client, StoreUnavailable
     from lowmere.store.etcd.member_list import current_peers
     from lowmere.store.etcd.recovery import found_again
     from lowmere.store.restore import check_cluster, restore
+    from lowmere.store.segments import any_of
 
     member = (config := read_replica_config(path)).member
-    check_cluster(saved, member.cluster_id)
+    history = History(config)
+    check_cluster(saved := opened.backup, member.cluster_id)
     saved = saved.with_timetable_of(listed := config.replica_list_cache().replicas)
     saved = for_review(saved, listed, bytes.fromhex(config.cluster_key), force=force)
     client = Client(
@@ -134,7 +174,12 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
         recovery_epoch = await found_again(member)
         await check_clock(client, len(current_peers(member)), WORKERS_START_S)
         who = f"replica {member.name}"
-        done = await restore(client, saved, who, time.time(), force=force, recovery_epoch=recovery_epoch)
+        source = any_of([opened.source, history.source()])
+        done = await restore(
+            client, saved, who, time.time(), force=force, recovery_epoch=recovery_epoch, source=source
+        )
+        # Rounds need none of the history, so they go on while it is copied.
+        await asyncio.to_thread(history.take_in, saved.values, opened.source)
         return replace(done, token=await add_login_if_none(client, who))
     except StoreUnavailable as error:
         raise Unavailable(f"{error}; run the restore again") from None
@@ -144,11 +189,9 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
 
 def _is_a_backup(file: Path) -> bool:
     """Whether it is a regular file that begins as a backup does, or is empty."""
-    from lowmere.store import record_log
-    from lowmere.store.backup import MAGIC
+    from lowmere.store.backup_file import is_backup
 
     if not file.is_file():
         return False
     with file.open("rb") as old:
-        start = old.read(len(record_log.MAGIC))
-    return MAGIC.startswith(start[: len(MAGIC)]) or start == record_log.MAGIC
+        return is_backup(old.read(128))

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, BinaryIO, TypeVar
 from urllib.parse import quote, urlsplit
 
 import msgspec
@@ -124,10 +124,12 @@ def ask(
     shun: str = "",
     only: str = "",
     is_patient: bool = True,
+    save_to: BinaryIO | None = None,
 ) -> T:
     """The answer of the first replica that can give one. Raises UserError, Denied or Unavailable.
 
     `into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
+    With `save_to`, a GET's answer is written there instead.
     Unless `is_patient`, each replica is asked only once.
 
     The replica called `shun` is not asked. Nor is one whose keys were revoked.
@@ -162,7 +164,7 @@ def ask(
                 token = bound if can_be_bound(token) else token
             headers = _headers(token)
             if method == "GET":
-                return _exchange(connection, method, path, data, headers)
+                return _exchange(connection, method, path, data, headers, save_to)
             return _change(connection, method, path, data, headers)
 
     answer = _first_answer([only] if only else operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
@@ -272,6 +274,7 @@ def _exchange(
     path: str,
     data: bytes | None,
     headers: dict[str, str],
+    save_to: BinaryIO | None = None,
 ) -> tuple[int, bytes]:
     """One request's status and answer. Raises Unavailable if a change may have been made."""
     try:
@@ -280,6 +283,8 @@ def _exchange(
             WHOLE_STORE_S if path.startswith(("/api/v1/backup", "/api/v1/restore")) else ANSWER_S
         )
         response = connection.getresponse()
+        if save_to and response.status == 200:
+            _save(response, save_to)
         status, answer = response.status, response.read()
     except (OSError, http.client.HTTPException) as error:
         if method == "GET":
@@ -288,6 +293,18 @@ def _exchange(
     if status >= 500 and method != "GET" and not _failure(answer).is_unchanged:
         raise Unavailable(f"{_failure(answer).error}: {IN_DOUBT}")
     return status, answer
+
+
+def _save(response: http.client.HTTPResponse, file: BinaryIO) -> None:
+    file.seek(0)
+    file.truncate()
+    while block := response.read(2**20):
+        try:
+            file.write(block)
+        except OSError as error:  # It is no fault of the replica's.
+            raise UserError(f"can't write the answer: {error.strerror}") from None
+    if response.length:
+        raise http.client.IncompleteRead(b"", response.length)
 
 
 def _failure(answer: bytes) -> _Failure:

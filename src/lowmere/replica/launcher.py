@@ -25,6 +25,7 @@ from lowmere.core.protocol.codec import NewerFormat
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.replica.api.server import Api
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.history import keep_history
 from lowmere.replica.openadr.follower import follow_network_operator
 from lowmere.replica.prices.fetcher import fetch_prices
 from lowmere.replica.relay.process import Relay
@@ -83,7 +84,7 @@ async def serve_on_wall_clock(config: ReplicaConfig) -> None:
     """The body of the API's process."""
     with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    await Api(config, WallClock()).run(fetch_prices, follow_network_operator)
+    await Api(config, WallClock()).run(fetch_prices, follow_network_operator, keep_history)
 
 
 async def sign_on_wall_clock(config: ReplicaConfig) -> None:

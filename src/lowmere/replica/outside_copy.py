@@ -11,39 +11,35 @@ one, or the file has; it is then first compared with the store.
 import asyncio
 import contextlib
 import logging
-import os
 import time
 from functools import partial
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import Unavailable
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.copy_place import is_lost_spare, is_spare, mark_as_written
+from lowmere.replica.copy_place import read_copy as read_copy
+from lowmere.replica.copy_place import with_a_witness as with_a_witness
+from lowmere.replica.history import History
 from lowmere.runtime.clock import Clock
-from lowmere.runtime.config import BadConfig
-from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
-from lowmere.store.backup import Appended, Backup, check_values, read_file, unpack
+from lowmere.store.backup import Appended, Backup, check_values
 from lowmere.store.client import Client, Put, StoreUnavailable
 from lowmere.store.copy_notes import FRESH_S, CopyNote, until_copied
 from lowmere.store.divergence import keep_if_it_has_more, may_lose
-from lowmere.store.etcd.config import MemberConfig
-from lowmere.store.etcd.disk import MemberDisk
-from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.follower import Batch, StoreFollower
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
 from lowmere.store.recovery_marker import RecoveryMarker
-from lowmere.store.restore import check_cluster
+from lowmere.store.segments import Source
 
 log = logging.getLogger(__name__)
 
 FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
-FOLD_BYTES = 2**20  # The changes are folded into the backup once they outgrow it, and this.
+FOLD_BYTES = 2**20  # The file is folded once half of it is out of date, and at least this much.
 
 
 class OutsideCopy:
@@ -56,6 +52,7 @@ class OutsideCopy:
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
         self._store: StoreFollower | None = None
         self._log: RecordLog | None = None  # None unless the file holds just the follower's values
+        self._outdated_bytes = 0  # in the file, roughly
         self._since_fold: list[bytes] | None = None  # what was appended since the present fold began
         self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
         self._noted = CopyNote(0.0)
@@ -131,7 +128,8 @@ class OutsideCopy:
             if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch):
                 self._log = written
             else:
-                self._log = await asyncio.to_thread(self._replace, self._backup_of(store))
+                source = History(self._config).source()
+                self._log = await asyncio.to_thread(self._replace, self._backup_of(store), source)
             noted = self._noted
             is_stale = noted.failure or abs(time.time() - noted.time_s) > FRESH_S / 2
             if is_stale or self._log is not written or noted.revision < store.awaited_revision:
@@ -151,31 +149,29 @@ class OutsideCopy:
                 written.append(record := encode(Appended(self._clock.now_s(), batch.changes)))
             except Replaced:
                 return False
+            self._outdated_bytes += sum(len(key) + len(old) for key, old in batch.replaced.items()) + 100
             if self._since_fold is not None:
                 self._since_fold.append(record)
         return True
 
-    def _replace(self, backup: Backup) -> RecordLog:
+    def _replace(self, backup: Backup, source: Source) -> RecordLog:
         """A file with anything that the store lacks is kept under another name."""
-        member = self._config.member
         check_values(backup.values)
-        is_lost = is_spare(self._config) and _make_folder_for(self._path) and not self._path.exists()
-        if not is_lost and (
-            kept := keep_if_it_has_more(self._path, partial(read_copy, self._config), backup)
+        read = partial(read_copy, self._config)
+        if not is_lost_spare(self._config) and (
+            kept := keep_if_it_has_more(self._path, read, backup, source)
         ):
             log.error("%s", kept)
         remove_drafts(self._path)  # A fold that is under way has been overtaken.
         (written := RecordLog(self._path, encode(backup))).put_in_place()
-        marks = [_second_mark(member)] if _make_folder_for(_second_mark(member)) else []
-        for mark in (*marks, MemberDisk(member).outside_copy_mark):
-            if not _is_marked(mark, self._path):
-                write_atomically(mark, bytes(self._path.absolute()))
+        self._outdated_bytes = 0
+        mark_as_written(self._config)
         return written
 
     async def _keep_folded(self) -> None:
         while True:
             await asyncio.sleep(FOLLOW_S)
-            if self._log and self._log.size > self._log.first_size + max(self._log.first_size, FOLD_BYTES):
+            if self._log and self._outdated_bytes > max(self._log.size / 2, FOLD_BYTES):
                 try:
                     await self._fold()
                 except OSError as error:
@@ -190,120 +186,16 @@ class OutsideCopy:
             if not (self._store and (written := self._log)):
                 return
             backup, since = self._backup_of(self._store), list[bytes]()
-            self._since_fold = since
+            self._since_fold, outdated_bytes = since, self._outdated_bytes
         draft = await asyncio.to_thread(lambda: RecordLog(self._path, encode(backup)))
         async with self._writing:
             if self._log is written and await asyncio.to_thread(written.is_intact):
                 self._log = None
                 await asyncio.to_thread(draft.put_in_place, since)
-                self._log = draft
+                self._log, self._outdated_bytes = draft, self._outdated_bytes - outdated_bytes
                 return
         await asyncio.to_thread(draft.discard)
 
 
 def _is_restoring(gap: bytes) -> bool:
     return bool(gap) and decode(gap, RecoveryMarker).is_restoring
-
-
-def is_spare(config: ReplicaConfig) -> bool:
-    """Whether nobody asked for this replica's copy, and other replicas hold every change too."""
-    member = config.member
-    return Path(str(config.outside_copy)) == _default_copy(member) and len(current_peers(member)) > 1
-
-
-def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
-    """The config, with an `outside_copy` in the user's state folder if it names none.
-
-    That outlives the replica's folder, but not its machine. It won't do for a lone replica whose clients are
-    on other machines, and BadConfig is then raised.
-    """
-    is_alone = len(current_peers(config.member)) == 1
-    if config.outside_copy:
-        if is_alone and Path(config.outside_copy).resolve().is_relative_to(Path(config.signing_key).parent):
-            raise BadConfig(
-                f"`outside_copy`: {config.outside_copy} is in the replica's own folder, and would be rolled "
-                "back with it; choose storage that outlives this machine"
-            )
-        return config
-    if config.needs_its_copy:
-        raise BadConfig(
-            "`outside_copy` is missing, and without it a lone replica can't tell that its disk is an old "
-            "one; make an empty file on storage that outlives this machine, and give its path"
-        )
-    path = _default_copy(config.member)
-    if _make_folder_for(path):
-        return replace(config, outside_copy=str(path))
-    fault = f"`outside_copy` is missing, and {path.parent} is not a folder that this user can write to"
-    if is_alone:
-        raise BadConfig(fault)
-    log.warning("%s, so only the other replicas can tell that this one's disk is an old one", fault)
-    return config
-
-
-def with_later_copy(config: ReplicaConfig) -> ReplicaConfig | None:
-    """The config with the copy that was last written, if the replica's folder is too old to name that one."""
-    with contextlib.suppress(OSError):
-        last = Path(os.fsdecode(_second_mark(config.member).read_bytes()))
-        is_named = last == Path(str(config.outside_copy)).absolute()
-        if not (is_named or _is_marked(MemberDisk(config.member).outside_copy_mark, last)):
-            return replace(config, outside_copy=str(last))
-    return None
-
-
-def read_copy(config: ReplicaConfig) -> Backup | None:
-    """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
-
-    A bare mount point is a folder too. The disk's mark tells that from a new place, unless the disk is older
-    than the first copy. So where nothing else vouches for the disk, the file must exist, and may be empty.
-    """
-    path, mark = Path(str(config.outside_copy)), MemberDisk(config.member).outside_copy_mark
-    try:
-        if not path.stat().st_size and path.is_file() and not _is_marked(mark, path):
-            return None
-        data = read_file(path)
-    except FileNotFoundError:
-        if _is_marked(mark, path):
-            raise OSError(
-                f"it is gone. Mount its storage; or if it is lost for good, delete {mark}, "
-                "and leave an empty file in the copy's place"
-            ) from None
-        if _must_exist(config, path):
-            raise OSError(
-                "it is missing. Mount its storage; or if it is new or lost for good, make it as an empty file"
-            ) from None
-        path.parent.stat()
-        return None
-    check_cluster(backup := unpack(data), config.member.cluster_id)
-    return backup
-
-
-def _must_exist(config: ReplicaConfig, path: Path) -> bool:
-    """Whether a missing file may be one that was written, although the disk has no mark of it.
-
-    An image of the whole machine can be older than both marks, and a lone replica has no other witness.
-    """
-    if is_spare(config):
-        return False
-    is_lone_and_named = len(current_peers(config.member)) == 1 and path != _default_copy(config.member)
-    return is_lone_and_named or _is_marked(_second_mark(config.member), path)
-
-
-def _default_copy(member: MemberConfig) -> Path:
-    state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")  # noqa: PTH111
-    return Path(state, "lowmere", f"{member.cluster_id}-{member.name}.backup")
-
-
-def _second_mark(member: MemberConfig) -> Path:
-    """The disk's mark again, where a rollback of the replica's folder leaves it."""
-    return _default_copy(member).with_suffix(".outside-copy")
-
-
-def _make_folder_for(file: Path) -> bool:
-    """Makes the folder if it can, and says whether the file could be written there."""
-    with contextlib.suppress(OSError):
-        file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    return os.access(file.parent, os.W_OK | os.X_OK)
-
-
-def _is_marked(mark: Path, path: Path) -> bool:
-    return mark.exists() and mark.read_bytes() == bytes(path.absolute())

@@ -12,24 +12,31 @@ import asyncio
 import contextlib
 import logging
 import math
-import threading
 import time
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Future
 from pathlib import Path
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.errors import Unavailable, UserError
 from lowmere.replica.config import ReplicaConfig
-from lowmere.replica.outside_copy import is_spare, read_copy, with_later_copy
+from lowmere.replica.copy_place import is_spare, read_copy, with_later_copy
+from lowmere.replica.history import History
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup
 from lowmere.store.client import Client, Get, StoreUnavailable
-from lowmere.store.divergence import changes_only_in, entries_only_in, has_lost, is_behind, may_repeat_a_round
+from lowmere.store.divergence import (
+    changes_only_in,
+    compared,
+    entries_only_in,
+    has_lost,
+    is_behind,
+    may_repeat_a_round,
+)
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
@@ -126,7 +133,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
     with contextlib.closing(StoreFollower(client, with_coming_votes=True)) as store:  # It has not lost those.
         await store.advance()
-    live, saved = store.values, copy.values
+    source = (history := History(config)).source()
+    live, saved = await compared(store.values, copy.values, source)
     if gap.caught_up_by != name:
         # The operator may choose an earlier backup, as after a theft. The copy is then only set aside.
         restores = (each for each in entries_only_in(live, saved) if each.kind == AuditKind.RESTORE_BEGUN)
@@ -144,7 +152,9 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     log.warning("the store is older than %s, which is being restored", path)
     listed = config.replica_list_cache().replicas
     copy = for_review(copy.with_timetable_of(listed), listed, bytes.fromhex(config.cluster_key), force=True)
-    await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name)
+    # This copy may be one that the replica's own settings no longer name.
+    await in_daemon_thread(history.take_in, copy.values.keys() - live.keys(), source)
+    await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name, source=source)
 
 
 async def _awaits_a_restore(client: Client, own_name: str) -> bool:
@@ -179,20 +189,10 @@ async def _try_once(
 
 
 async def _read_unless_it_hangs(config: ReplicaConfig) -> Backup | None:
-    """Raises TimeoutError if a share hangs while others wait for us. Its thread must not hold up our exit."""
-    result: Future[Backup | None] = Future()
-    result.set_running_or_notify_cancel()
-
-    def read() -> None:
-        try:
-            result.set_result(read_copy(config))
-        except Exception as error:
-            result.set_exception(error)
-
-    threading.Thread(target=read, daemon=True).start()
+    """Raises TimeoutError if a share hangs while others wait for us."""
     limit_s = STORAGE_S if len(current_peers(config.member)) > 1 else None
     try:
-        return await asyncio.wait_for(asyncio.wrap_future(result), limit_s)
+        return await asyncio.wait_for(in_daemon_thread(read_copy, config), limit_s)
     except TimeoutError:
         raise TimeoutError("its storage did not answer in time") from None
 

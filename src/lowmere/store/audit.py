@@ -26,7 +26,10 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.notices import notice_of
+from lowmere.store.pages import read_last
+from lowmere.store.segments import AUDIT, Fetch, fetch_values, no_history, number_of, segments_in
 
+MOST_SEGMENTS = 100  # hold far more entries than may be asked for
 TRIES = 4  # enough to outlast an election
 DEADLINE_S = 4.0
 BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh heartbeats, when the stored ones outvote this machine's clock
@@ -167,7 +170,13 @@ def _outvoting_time_s(beats: list[Item]) -> float | None:
     return best_s if votes(best_s) > max(votes(time.time()), 1) else None
 
 
-async def read_changes(client: Client, limit: int) -> list[AuditEntry]:
+async def read_changes(client: Client, limit: int, fetch: Fetch = no_history) -> list[AuditEntry]:
     """The last `limit` entries of the audit log, newest first."""
-    (items,) = await client.read(under(layout.CHANGES, limit, descending=True))
-    return [decode(item.value, AuditEntry) for item in items]
+    found = {each.key: each.value for each in await read_last(client, layout.CHANGES, limit)}
+    # Any that have moved meanwhile are in this later read.
+    index = await read_last(client, f"{layout.SEGMENTS}{AUDIT}/", min(limit, MOST_SEGMENTS))
+    for segment in segments_in(each.key for each in index):
+        if len(found) >= limit and number_of(sorted(found)[-limit]) > segment.last:
+            break
+        found |= await fetch_values(segment, fetch)
+    return [decode(found[key], AuditEntry) for key in sorted(found, reverse=True)[:limit]]

@@ -6,10 +6,10 @@ An outside copy is a backup too: a `record_log` of one, and then of each batch o
 import asyncio
 import contextlib
 import hashlib
-import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import BinaryIO
 from urllib.parse import unquote
 
 from msgspec import Struct
@@ -29,7 +29,7 @@ from lowmere.store.votes import has_a_majority, votes_in
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
 MAX_UPLOAD_BYTES = 2 * 2**30  # of a backup that is restored through the API
 # A restore only adds to these.
-HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.CHANGES)
+HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.SEGMENTS, layout.CHANGES)
 _ENDINGS = layout.HEADS, layout.VOTES
 _PAST = layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS
 AGAIN_S = 0.25  # before it is read again, for signatures that were on their way
@@ -71,31 +71,36 @@ def pack(backup: Backup) -> bytes:
 
 def save(file: Path, backup: Backup) -> None:
     """Writes a file that only its owner can read. A crash leaves the earlier backup or the new one."""
-    draft = record_log.new_draft(file)
-    try:
-        with draft.open("wb") as opened:
-            opened.write(pack(backup))
-            opened.flush()
-            os.fsync(opened.fileno())
-        record_log.put_in_place(draft, file)
-    finally:
-        record_log.discard(draft)
+    with record_log.replacing(file) as opened:
+        opened.write(pack(backup))
 
 
 def read_file(file: Path) -> bytes:
-    """A backup file's bytes. Raises OSError, or UserError if it is damaged or is no backup.
+    """The bytes of a plain backup or an outside copy. Raises OSError, or UserError as `read_checked` does."""
+    with file.open("rb") as opened:
+        return read_checked(opened)
+
+
+def read_checked(opened: BinaryIO) -> bytes:
+    """All of a file's bytes. Raises UserError if it is a damaged backup, or is none.
 
     The checksum is checked first, a block at a time, so a wrong file of any size takes no memory. That takes
     seconds for each GiB, so it is skipped for a file that does not even begin with a backup's first field.
     """
-    with file.open("rb") as opened:
-        if (start := opened.read(128)).startswith(MAGIC) and b"cluster_id" not in start:
-            raise UserError("the backup is damaged or cut short: it names no cluster")
+    if (start := opened.read(128)).startswith(MAGIC) and b"cluster_id" not in start:
+        raise UserError("the backup is damaged or cut short: it names no cluster")
+    opened.seek(0)
+    if not start.startswith(record_log.MAGIC):
+        _check_head(opened.read(len(MAGIC) + 32), lambda: _digest_of_rest(opened))
         opened.seek(0)
-        if not start.startswith(record_log.MAGIC):
-            _check_head(opened.read(len(MAGIC) + 32), lambda: hashlib.file_digest(opened, "sha256").digest())
-            opened.seek(0)
-        return opened.read()
+    return opened.read()
+
+
+def _digest_of_rest(opened: BinaryIO) -> bytes:
+    digest = hashlib.sha256()
+    while block := opened.read(2**20):
+        digest.update(block)
+    return digest.digest()
 
 
 def _check_head(head: bytes, digest_of_rest: Callable[[], bytes]) -> None:

@@ -1,28 +1,131 @@
 """What a store lacks that a backup holds: changes, outcomes, and the history of rounds and draws."""
 
+import contextlib
 import shutil
 import time
-from collections.abc import Callable, Mapping
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Settings
 from lowmere.errors import UserError
 from lowmere.runtime.files import replacing
+from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
+from lowmere.store.archiver import expired
 from lowmere.store.audit import AuditKind, CapsEntry
 from lowmere.store.backup import Backup, awaits_votes, per_feeder
 from lowmere.store.draws import KEPT_DAYS, Draws
 from lowmere.store.feeder_log import Tip, last_outcome
 from lowmere.store.follower import Batch
 from lowmere.store.layout import FeederKeys
+from lowmere.store.segments import (
+    ARCHIVED,
+    AUDIT,
+    Segment,
+    Source,
+    number_of,
+    per_series,
+    segments_in,
+    series_of,
+    values_in,
+)
 from lowmere.store.versions import digests_in
 
 NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
-_WITNESSED = (layout.HEADS, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layout.CHANGES)
 
 Values = Mapping[str, bytes]
+
+
+async def compared(live: Values, saved: Values, source: Source) -> tuple[Values, Values]:
+    """As `with_segments_opened`, without holding up the event loop."""
+    if any(key.startswith(layout.SEGMENTS) for side in (live, saved) for key in side):
+        return await in_daemon_thread(with_segments_opened, live, saved, source)
+    return live, saved
+
+
+def with_segments_opened(live: Values, saved: Values, source: Source) -> tuple[Values, Values]:
+    """Both, with the keys of those segments in which they may differ. The functions below need that done.
+
+    A segment that can't be had is taken to hold what the other side has in its range: a store that was rolled
+    back lacks its latest keys too, and lost history must not stop a restore.
+    """
+    ours, theirs = _Side(dict(live), per_series(live)), _Side(dict(saved), per_series(saved))
+    pairs = (ours, theirs), (theirs, ours)
+
+    def open_all(segments: Iterable[Segment]) -> None:
+        for segment in segments:
+            data = source(segment)
+            found = values_in(data) if data else ours.in_range_of(segment) | theirs.in_range_of(segment)
+            ours.take(segment, found)
+            theirs.take(segment, found)
+
+    # Years of the audit log that follow all of the other side's can stay shut, unless the two have diverged.
+    for side, other in pairs:
+        end = _last_change_number(other.values)
+        open_all([each for each in side.audit_not_in(other) if each.first <= end])
+    for side, other, kinds in (ours, theirs, ARCHIVED), (theirs, ours, (layout.CHANGES,)):
+        missing = (key for key in other.values.keys() - side.values.keys() if key.startswith(kinds))
+        open_all(side.shut_around({key: other.values[key] for key in missing}))
+    for side, other in pairs:
+        if (later := side.audit_not_in(other)) and (
+            changes_only_in(other.values, side.values) or not changes_only_in(side.values, other.values)
+        ):
+            open_all(later)
+    return ours.values, theirs.values
+
+
+class _Side(NamedTuple):
+    """A store or a backup, and those of its segments that have not been opened, by series."""
+
+    values: dict[str, bytes]
+    shut: defaultdict[str, list[Segment]]
+
+    def audit_not_in(self, other: "_Side") -> list[Segment]:
+        return [each for each in self.shut[AUDIT] if each.key not in other.values]
+
+    def shut_around(self, values: Values) -> Iterator[Segment]:
+        """Those that may hold any of these keys."""
+        numbers = defaultdict[str, list[int]](list)
+        for key, value in values.items():
+            numbers[series_of(key)] += _numbers_in(key, value)
+        for series, wanted in numbers.items():
+            wanted.sort()
+            for each in list(self.shut[series]):
+                if bisect_left(wanted, each.first) < bisect_right(wanted, each.last):
+                    yield each
+
+    def in_range_of(self, segment: Segment) -> dict[str, bytes]:
+        prefix = layout.CHANGES if segment.series == AUDIT else f"{layout.ROOT}{segment.series}/"
+        return {
+            key: value
+            for key, value in self.values.items()
+            if key.startswith(prefix)
+            and any(segment.first <= each <= segment.last for each in _numbers_in(key, value))
+        }
+
+    def take(self, segment: Segment, found: Values) -> None:
+        if segment in self.shut[segment.series]:
+            self.shut[segment.series].remove(segment)
+            self.values.update({key: found[key] for key in found if key not in self.values})
+
+
+def _numbers_in(key: str, value: bytes) -> list[int]:
+    with contextlib.suppress(Malformed, ValueError, IndexError):
+        return list(digests_in({key: value})) if layout.is_pack(key) else [number_of(key)]
+    return []
+
+
+def _last_change_number(values: Values) -> int:
+    for key in sorted((key for key in values if key.startswith(layout.CHANGES)), reverse=True):
+        with contextlib.suppress(Malformed, ValueError):
+            if decode(values[key], CapsEntry).kind not in NOT_CHANGES:
+                return number_of(key)
+    return max((each.last for each in segments_in(values) if each.series == AUDIT), default=0)
 
 
 def entries_only_in(these: Values, others: Values) -> list[CapsEntry]:
@@ -69,33 +172,32 @@ def has_lost(live: Values, saved: Values) -> bool:
     """Whether the backup has anything that the store lacks, and has not let expire."""
     if is_behind(live, saved):
         return True
-    stored, evidence_rounds = per_feeder(live), decode(live[layout.SETTINGS], Settings).evidence_rounds
+    stored, index, settings = per_feeder(live), per_series(live), decode(live[layout.SETTINGS], Settings)
     for keys, theirs in per_feeder(saved).items():
         ours = stored[keys]
         missing = {key: theirs[key] for key in theirs.keys() - ours.keys()}
         if keys.head in theirs and (
             has_an_older_head(keys, ours, theirs)
             or _lacks_digests(keys, ours, missing)
-            or _lacks_evidence(keys, ours, missing, evidence_rounds)
-            or _lacks_draws(keys, ours, missing)
+            or _lacks_evidence(keys, ours, missing, settings.evidence_rounds)
+            or _lacks_draws(keys, ours, missing, index[series_of(keys.draws(0))])
         ):
             return True
-    return False
+    unindexed = per_series(saved.keys() - live.keys()).items()
+    return any(set(theirs) - set(expired(index[series] + theirs, settings)) for series, theirs in unindexed)
 
 
 def may_lose(batch: Batch) -> bool:
     """Whether the changes may take away something that `has_lost` looks for. Ordinary work never does.
 
-    That takes no head back, and deletes a feeder's history only as it adds more of the same kind.
+    That takes no head back, and deletes history only as it adds to the same series, or to its index.
     """
 
-    def series(key: str) -> tuple[str, ...]:
-        return tuple(key.split("/", 4)[2:4])
-
-    added = {series(key) for key, value in batch.changes.items() if value is not None}
+    puts = (key for key, value in batch.changes.items() if value is not None)
+    added = {series_of(key) for key in puts if not key.startswith(layout.CHANGES)}
     for key, old in batch.replaced.items():
         if (new := batch.changes[key]) is None:
-            if key.startswith(_WITNESSED) and series(key) not in added:
+            if key.startswith((layout.HEADS, layout.SEGMENTS, *ARCHIVED)) and series_of(key) not in added:
                 return True
         elif key.startswith(layout.HEADS):
             before, after = last_outcome(old), last_outcome(new)
@@ -104,17 +206,29 @@ def may_lose(batch: Batch) -> bool:
     return False
 
 
-def keep_if_it_has_more(file: Path, read: Callable[[], Backup | None], new: Backup) -> str:
+def keep_if_it_has_more(
+    file: Path, read: Callable[[], Backup | None], new: Backup, source: Source = lambda _: None
+) -> str:
     """Copies a file that is about to be replaced, if it may have more than the `new` backup, and says so."""
+
+    def needed(segment: Segment) -> bytes:
+        if not (data := source(segment)):
+            raise segment.missing()
+        return data
+
     try:
-        if not (old := read()) or (old.cluster_id == new.cluster_id and not has_lost(new.values, old.values)):
+        if not (old := read()):
+            return ""
+        if old.cluster_id == new.cluster_id and not has_lost(
+            *with_segments_opened(new.values, old.values, needed)
+        ):
             return ""
         reason = "the store lacks some of it"
     except (UserError, Malformed, ValueError) as error:
         reason = str(error)
     kept = Path(f"{file}.kept-{time.time_ns()}")
-    with file.open("rb") as source, replacing(kept, 0o600) as target:
-        shutil.copyfileobj(source, target)  # not moved, so that no crash leaves the place empty
+    with file.open("rb") as original, replacing(kept, 0o600) as target:
+        shutil.copyfileobj(original, target)  # not moved, so that no crash leaves the place empty
     return f"{file} is kept as {kept}, since {reason}; see `lowmere restore`"
 
 
@@ -146,7 +260,7 @@ def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values, kept: int) 
     return bool(_between(missing, keys.evidence(first), keys.evidence(end)))
 
 
-def _lacks_draws(keys: FeederKeys, live: Values, missing: Values) -> bool:
+def _lacks_draws(keys: FeederKeys, live: Values, missing: Values, index: list[Segment]) -> bool:
     def recorded(values: Values, day: int) -> set[tuple[int, str]]:
         found = _between(values, keys.draws(day), keys.draws(day + 1)).values()
         return {at for value in found for at in decode(value, Draws)}
@@ -155,6 +269,8 @@ def _lacks_draws(keys: FeederKeys, live: Values, missing: Values) -> bool:
     if not (theirs := _between(missing, *span)):
         return False
     ours = _between(live, *span)
-    days = sorted({layout.day_of(key) for key in (*ours, *theirs)})[-KEPT_DAYS:]
+    days = sorted({layout.day_of(key) for key in (*ours, *theirs)}.union(*(each.numbers for each in index)))[
+        -KEPT_DAYS:
+    ]
     unexpired = {layout.day_of(key) for key in theirs}.intersection(days)
     return any(recorded(theirs, day) - recorded(ours, day) for day in unexpired)

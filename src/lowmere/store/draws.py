@@ -15,8 +15,9 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.store import layout
-from lowmere.store.client import Client, Condition, Delete, Get, Item, Put
+from lowmere.store.client import Client, Condition, Delete, Get, Put
 from lowmere.store.layout import FeederKeys
+from lowmere.store.segments import Fetch, fetch_values, index_from, no_history, segments_in, series_of
 
 KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
 
@@ -54,11 +55,19 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
 Draws = dict[tuple[int, str], RecordedDraw]  # by interval and constraint
 
 
-async def read_draws(client: Client, feeder_id: str, first: int, end: int) -> Draws:
+async def read_draws(
+    client: Client, feeder_id: str, first: int, end: int, fetch: Fetch = no_history
+) -> Draws:
     """What is recorded of the intervals from `first` up to `end`."""
     keys = FeederKeys(feeder_id)
-    (items,) = await client.read(Get(keys.draws(first // DAY), keys.draws(end // DAY + 1)))
-    return {at: each for at, each in _merged(items).items() if first <= at[0] < end}
+    span = Get(keys.draws(first // DAY), keys.draws(end // DAY + 1))
+    items, index = await client.read(span, index_from(series_of(span.key), first // DAY))
+    values: list[bytes] = []
+    for segment in segments_in(each.key for each in index):
+        if segment.first * DAY < end:
+            values += (await fetch_values(segment, fetch)).values()
+    values += [each.value for each in items]
+    return {at: each for at, each in _merged(values).items() if first <= at[0] < end}
 
 
 async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequence[Condition]) -> None:
@@ -66,7 +75,7 @@ async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequenc
     keys = FeederKeys(feeder_id)
     for day in sorted({interval // DAY for interval, _ in draws}):
         (items,) = await client.read(Get(keys.draws(day), keys.draws(day + 1)))
-        known = _merged(items)
+        known = _merged(each.value for each in items)
         news = {at: new for at, new in draws.items() if at[0] // DAY == day and _is_news(new, known.get(at))}
         if not news:
             continue
@@ -86,8 +95,8 @@ def _is_news(new: RecordedDraw, old: RecordedDraw | None) -> bool:
     return new.covered_s >= old.covered_s and replace(new, is_metered=old.is_metered) != old
 
 
-def _merged(items: Iterable[Item]) -> Draws:
-    found = [pair for item in items for pair in decode(item.value, Draws).items()]
+def _merged(values: Iterable[bytes]) -> Draws:
+    found = [pair for value in values for pair in decode(value, Draws).items()]
     return dict(sorted(found, key=lambda pair: pair[1].covered_s))
 
 

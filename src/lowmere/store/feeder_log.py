@@ -28,6 +28,7 @@ from lowmere.store.client import (
     Delete,
     Get,
     Item,
+    NoneNewer,
     Operation,
     Put,
     RevisionIs,
@@ -39,6 +40,16 @@ from lowmere.store.client import (
 from lowmere.store.layout import GAP, LAST, REPLICA_LIST, SIGNATURES_LOST, FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.segments import (
+    Fetch,
+    Segment,
+    fetch_values,
+    index_from,
+    no_history,
+    number_of,
+    segments_in,
+    series_of,
+)
 from lowmere.store.upgrade import is_upgraded
 
 T = TypeVar("T")
@@ -207,7 +218,7 @@ class FeederLog:
             Put(keys.digest, encode(Digest.of(entry.head))),
             Put(keys.evidence(round), zlib.compress(encode(entry.evidence), level=1)),
             Delete(keys.unsigned(entry.evidence.base_version)),  # A restore may have lost its signatures.
-            Delete(keys.entry(0), keys.entry(max(round - settings.log_rounds + 1, 1))),
+            Delete(keys.entry(0), keys.entry(max(round - 1, 1))),  # An owner loads no earlier round.
         ]
         if not tip.skipped_to_round or round >= tip.skipped_to_round + UNPRUNED_ROUNDS:
             oldest_kept = max(round - settings.evidence_rounds + 1, 1)
@@ -240,12 +251,38 @@ async def read_evidence(
     limit: int = 0,
     newest_first: bool = False,
     last_round: int = LAST - 1,
+    fetch: Fetch = no_history,
 ) -> list[Evidence]:
     """The evidence of a feeder's rounds from `first_round` to `last_round`. Limit 0 is no limit."""
     keys = FeederKeys(feeder_id)
     span = keys.evidence(first_round), keys.evidence(last_round + 1)
-    (items,) = await client.read(Get(*span, limit, newest_first))
-    return [evidence_in(item.value) for item in items]
+    items, index = await client.read(Get(*span, limit, newest_first), _index_of(keys, first_round))
+    found, segments = {number_of(each.key): each.value for each in items}, _reaching(index, last_round)
+    wanted = sorted(_rounds_in(items, segments, first_round, last_round), reverse=newest_first)[
+        : limit or None
+    ]
+    for segment in (each for each in segments if any(round in each.numbers for round in wanted)):
+        for key, value in (await fetch_values(segment, fetch)).items():
+            round = number_of(key)
+            # A cluster that was founded after a loss may have refused a round that had published.
+            if round in segment.numbers and (
+                round not in found or (found[round] != value and evidence_in(value).version)
+            ):
+                found[round] = value
+    return [evidence_in(found[round]) for round in wanted if round in found]
+
+
+def _rounds_in(items: list[Item], segments: list[Segment], first_round: int, last_round: int) -> set[int]:
+    rounds = {number_of(each.key) for each in items}.union(*(each.numbers for each in segments))
+    return {round for round in rounds if first_round <= round <= last_round}
+
+
+def _index_of(keys: FeederKeys, first_round: int) -> Get:
+    return index_from(series_of(keys.evidence(0)), first_round)
+
+
+def _reaching(index: list[Item], last_round: int) -> list[Segment]:
+    return [each for each in segments_in(item.key for item in index) if each.first <= last_round]
 
 
 def evidence_in(value: bytes) -> Evidence:
@@ -256,7 +293,9 @@ def evidence_in(value: bytes) -> Evidence:
 async def count_evidence(client: Client, feeder_id: str, first_round: int, last_round: int) -> int:
     """How many of these rounds were decided, of those whose evidence is still kept."""
     keys = FeederKeys(feeder_id)
-    return await client.count(keys.evidence(first_round), keys.evidence(last_round + 1))
+    span = Get(keys.evidence(first_round), keys.evidence(last_round + 1), keys_only=True)
+    items, index = await client.read(span, _index_of(keys, first_round))
+    return len(_rounds_in(items, _reaching(index, last_round), first_round, last_round))
 
 
 async def persist(request: Callable[[float], Awaitable[T]]) -> T:
@@ -285,7 +324,9 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
     two policies. Afterwards the owner must load the feeder again.
     """
     keys = FeederKeys(feeder_id)
-    tips, heads = await client.read(Get(keys.tip), Get(keys.head))
+    tips, heads, index = await client.read(
+        Get(keys.tip), Get(keys.head), future := _index_of(keys, first_round)
+    )
     tip, outcome = value_of(tips, Tip, Tip()), last_outcome(heads[0].value) if heads else None
     if tip.round < first_round or (outcome and outcome.version >= first_round):
         return False
@@ -295,12 +336,15 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
         Delete(keys.entry(first_round if decided_round else 0), keys.entry(LAST)),
         Delete(keys.evidence(first_round), keys.evidence(LAST)),
         Delete(keys.roll),
+        Delete(future.key, future.end),
+        *(Put(each._replace(last=first_round - 1).key, b"") for each in _reaching(index, first_round - 1)),
     ]
     if (head := value_of(heads, Head, None)) and not decided_round:
         withdrawn = replace(head, withdrawn_from=first_round)
         writes.append(Put(keys.head, stored_bytes(withdrawn, await is_upgraded(client))))
     what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
-    conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
+    conditions: list[Condition] = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
+    conditions.append(NoneNewer(future.key, future.end, max((each.revision for each in index), default=0)))
     if not await change(client, f"the owner of {feeder_id}", AuditEvent(what), conditions, writes):
         raise Fenced
     return True

@@ -16,7 +16,7 @@ fetch-errors/MARKET   why its prices could not be fetched; for show, and can be 
 orders/F              Overrides: what the operator has told its owner to do
 resumed/F             empty; its revision is that of the last `resume`, which a late `to-share` must not undo
 operators             who may use the API
-changes/NUMBER        the audit log: who changed what, in the order that it was stored; kept for ever
+changes/NUMBER        the audit log: who changed what, in the order that it was stored
 notice                written with every change; it names the feeders that were changed, or is empty for all
 notice/turn           names a change that was overtaken, which others wait for; can be lost
 notice/deleted        empty; its revision is that of the last change that deleted a key
@@ -37,6 +37,8 @@ notes/moved           empty; written with every change of owner, so that the own
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
+notes/held/KEY/R      that a replica has saved a segment whose keys are still in the store; likewise
+notes/lacking/R       how many segments a replica's disk lacks; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
 notes/named/F         its farms that have sent a bad message since its last outcome; likewise
 notes/disputed/F      empty; there while its farms' clocks differ from its owner's; written with its progress
@@ -52,8 +54,9 @@ unsigned/F/VERSION    empty; one for each such version, unless farms turn out to
                       restore lost what became of it
 evidence/F/ROUND      why a recent round ended as it did
 draws/F/DAY/HASH      a day's measured draws and caps, for the month's proof
-versions/F/VERSION    the SHA-256 of the policy; kept for ever
+versions/F/VERSION    the SHA-256 of the policy
 versions/F/9-HASH     many old ones of those, in place of their own keys
+segments/SERIES/NAME  empty; names a file of older changes, evidence, draws or versions. See segments.py
 """
 
 from urllib.parse import quote, unquote
@@ -89,6 +92,8 @@ NOTES = ROOT + "notes/"
 MOVED = NOTES + "moved"
 COPIES = NOTES + "copies/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
+HELD = NOTES + "held"  # then the segment's own key
+LACKING = NOTES + "lacking/"
 CLOCKS = NOTES + "clock/"
 DISPUTED_CLOCKS = NOTES + "disputed/"
 PAGES = NOTES + "pages/"
@@ -103,6 +108,7 @@ SIGNATURES_LOST = b"lost"
 EVIDENCE = ROOT + "evidence/"
 DRAWS = ROOT + "draws/"
 VERSIONS = ROOT + "versions/"
+SEGMENTS = ROOT + "segments/"
 TARIFF = ROOT + "tariff/"
 TARIFF_TERMS = ROOT + "tariff-terms/"
 CURRENCIES = ROOT + "currencies/"

@@ -1,14 +1,17 @@
 """Reads of ranges that grow with the fleet, in requests that don't."""
 
+import math
+import time
 from collections.abc import AsyncIterator
 
 from msgspec.structs import replace
 
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, TxnResult
+from lowmere.store.client import Client, Get, Item, TxnResult, under
 
 FIRST_PAGE_KEYS, PAGE_KEYS, PAGE_BYTES = 16, 10_000, 2 * 2**20
 DEADLINE_S = 30.0
+LOOKS_BACK_S = 600, 6 * 3600, 10 * 86_400, 400 * 86_400, math.inf
 
 
 async def read_pages(client: Client, span: Get) -> AsyncIterator[TxnResult]:
@@ -40,6 +43,22 @@ async def read_items(client: Client, span: Get) -> list[Item]:
 async def read_span(client: Client, span: Get) -> dict[str, bytes]:
     """The values in a range, by key, read a page at a time."""
     return {item.key: item.value for item in await read_items(client, span)}
+
+
+async def read_last(client: Client, prefix: str, limit: int) -> list[Item]:
+    """The last items under a prefix whose keys go on with a time in nanoseconds, newest first.
+
+    etcd reads the whole of a range to find its last keys, so this looks back over ever longer times.
+    """
+    items, end, now_s = list[Item](), under(prefix).end, time.time()
+    for back_s in LOOKS_BACK_S:
+        first = f"{prefix}{int(max(now_s - back_s, 0) * 1e9):020}"
+        span = Get(first, end, limit - len(items), descending=True)
+        items += (await client.txn((), [span], deadline_s=DEADLINE_S)).items[0]
+        if len(items) == limit:
+            break
+        end = first
+    return items
 
 
 def _end_of_kind(key: str) -> str:

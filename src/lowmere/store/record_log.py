@@ -16,6 +16,7 @@ import tempfile
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from lowmere.errors import UserError
 from lowmere.runtime.files import sync_folder
@@ -44,7 +45,6 @@ class RecordLog:
         except OSError:
             self.discard()
             raise
-        self.first_size = self.size
 
     def append(self, *records: bytes) -> None:
         """Returns once the records are on the disk, in the file that has the log's name. Raises OSError."""
@@ -102,6 +102,20 @@ def records_in(data: bytes) -> Iterator[memoryview]:
         at = start + length
     if at == _FIRST_RECORD_AT or at < max(sizes):
         raise UserError(f"the backup is damaged or cut short: its checksum is wrong at byte {at:,}")
+
+
+@contextlib.contextmanager
+def replacing(file: Path) -> Iterator[BinaryIO]:
+    """A draft to write and read, which replaces the file if the block ends well. Writers may overlap."""
+    draft = new_draft(file)
+    try:
+        with draft.open("r+b") as opened:
+            yield opened
+            opened.flush()
+            os.fsync(opened.fileno())
+        put_in_place(draft, file)
+    finally:
+        discard(draft)
 
 
 def new_draft(file: Path) -> Path:

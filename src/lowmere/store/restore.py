@@ -43,6 +43,7 @@ from lowmere.store.credentials import SHARE_RELEASE_S
 from lowmere.store.divergence import (
     Values,
     changes_only_in,
+    compared,
     has_an_older_head,
     is_behind,
     is_only_behind,
@@ -51,6 +52,7 @@ from lowmere.store.divergence import (
 from lowmere.store.feeder_log import evidence_in, last_outcome
 from lowmere.store.pages import DEADLINE_S, read_span
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
+from lowmere.store.segments import AUDIT, Source, index_from
 from lowmere.store.versions import digests_in
 
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
@@ -99,21 +101,25 @@ async def restore(
     recovery_epoch: int = 0,
     conditions: Sequence[Condition] = (),
     copy_of: str = "",
+    source: Source = lambda _: None,
 ) -> Restored:
     """Puts a backup back. If it is interrupted, no round runs until it is run again.
 
     `now_s` is on the feeder's clock. `recovery_epoch` is that of a store that was founded for this.
     It begins only if the `conditions` hold. `copy_of` names a replica that is catching up with its own
-    outside copy, which turns nothing back.
+    outside copy, which turns nothing back. `source` gives the store's segments and the backup's. Only their
+    index is put back, so the caller must give a replica their files.
     """
     (notices,) = await client.read(Get(layout.NOTICE))
-    changes = await read_span(client, under(layout.CHANGES))
+    changes: Values = await read_span(client, under(layout.CHANGES))
+    changes = {**changes, **await read_span(client, index_from(AUDIT))}  # afterwards, in case some move
+    changes, theirs = await compared(changes, backup.values, source)
     if not force:
-        _check_nothing_is_undone(changes, backup.values)
+        _check_nothing_is_undone(changes, theirs)
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
     last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
-    lacks_changes = is_behind(changes | {each.key: each.value for each in settings}, backup.values)
+    lacks_changes = is_behind({**changes, **{each.key: each.value for each in settings}}, theirs)
     no_rises_until_s = lost_s + SHARE_RELEASE_S if lacks_changes else last.no_rises_until_s
     # An interrupted restore may have put back all that was lost. The operator must still hear of the loss.
     is_whole = lacks_changes or last.is_whole
@@ -135,7 +141,8 @@ async def restore(
             client, who, begun, [unchanged(layout.GAP, gaps), *quiet, *conditions], hold.writes()
         ):
             raise StoreChanged("the store was changed just now, so nothing was restored; run it again")
-        live = await read_store(client)
+        live, theirs = await compared(await read_store(client), backup.values, source)
+        backup = replace(backup, values=dict(theirs))
         first_round = first_unused_round(backup.settings, lost_s)
         saved = {**backup.values, **(orders := _to_shares(live, backup, first_round, now_s))}
         saved = dict.fromkeys(_left_unsigned(live, saved), layout.SIGNATURES_LOST) | saved

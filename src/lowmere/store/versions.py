@@ -26,8 +26,8 @@ from lowmere.store.client import (
 )
 from lowmere.store.layout import FeederKeys
 
-PACK = 360  # versions; at least as many of the latest keep their own keys
-PACK_EVERY_S = 600.0
+PACK = 24  # versions; at least as many of the latest keep their own keys
+PACK_EVERY_S = 3600.0
 
 
 def digests_in(values: Mapping[str, bytes]) -> dict[int, bytes]:

@@ -59,7 +59,7 @@ class Settings(Struct, frozen=True):
     round_s: Seconds = 3600.0
     rule: str = "default"
     timings: Timings = Timings()
-    log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
+    log_rounds: Annotated[int, Meta(ge=2)] = 12  # unused; it is still in stored settings
     evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # how long a round's evidence is kept
     timezone: str = "UTC"  # the co-op's, by its IANA name
     currency: Currency = ""  # of prices and battery wear; empty if the operator has not said

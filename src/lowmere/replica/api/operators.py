@@ -48,7 +48,7 @@ async def list_changes(
     call: RequestContext, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
 ) -> list[ListedAuditEntry]:
     """Every change, with who made it. The newest comes first."""
-    changes = await read_changes(call.client, limit)
+    changes = await read_changes(call.client, limit, call.fetch_segment)
     return [
         ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), *astuple(each)[1:]) for each in changes
     ]

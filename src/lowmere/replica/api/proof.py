@@ -52,7 +52,11 @@ async def get_proof(
     now_s = call.clock.now_s()
     end_s = min(end_s, now_s, now_s - RECORDED_WITHIN_S if until_s is None else max(until_s, 0))
     intervals = range(int(start_s // INTERVAL_S), int(end_s // INTERVAL_S))
-    draws = await read_draws(call.client, feeder_id, intervals.start, intervals.stop) if intervals else {}
+    draws = (
+        await read_draws(call.client, feeder_id, intervals.start, intervals.stop, call.fetch_segment)
+        if intervals
+        else {}
+    )
     if not draws:
         raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
     feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)

@@ -20,13 +20,14 @@ from lowmere.replica.monitoring.health import Health, ReplicaHealth
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_from_text
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Client, Put, StoreUnavailable
+from lowmere.store.client import Client, Put, StoreUnavailable, under
 from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import MemberList, read_member_list
 from lowmere.store.etcd.membership import Admin, Membership
 from lowmere.store.etcd.reconfigure import against_adding, against_removing, against_replacing, unsettled
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.segments import lacking_in
 from lowmere.store.votes import loses_its_version, read_lone_history
 
 routes = Routes()
@@ -113,16 +114,26 @@ async def list_replicas(call: RequestContext) -> Replicas:
         if (each.state, each.list_number) == ("voting", kept.replicas.number)
     }
     unready = [peer.name for peer in member_list.peers if peer.name not in working & voting]
+    fetching = [] if unready else await _fetching_history(call, member_list)
     is_changing = not unready and not await _has_every_member_settled(member, member_list)
     return Replicas(
-        not (unready or is_changing),
-        _CHANGING if is_changing else _advice(unready, len(member_list.peers)),
+        not (unready or is_changing or fetching),
+        _CHANGING if is_changing else _history_advice(fetching) or _advice(unready, len(member_list.peers)),
         replicas,
         member_list.peers,
         kept.headers()[HEADER],
         member_list,
         call.clock.now_s(),
     )
+
+
+async def _fetching_history(call: RequestContext, member_list: MemberList) -> list[str]:
+    notes = lacking_in(*await call.client.read(under(layout.LACKING)))
+    return [name for name, note in notes.items() if note.is_fetching and member_list.named(name)]
+
+
+def _history_advice(names: Sequence[str]) -> str:
+    return f"Stop no other replica while old history is copied to {' and '.join(names)}." if names else ""
 
 
 async def _has_every_member_settled(member: MemberConfig, member_list: MemberList) -> bool:
@@ -319,6 +330,8 @@ async def _change(
     if not is_stolen:
         _check_revokes_no_other(listed, kept.replicas, found.keys() - {peer.name})
         await refuse_to_lose_a_version(call, kept.replicas, listed)
+        if is_removal and peer.name in found and (fetching := await _fetching_history(call, changed)):
+            raise Conflict(_history_advice(fetching))
     if is_newcomer and len(member_list.peers) == 1:
         history, unchanged = await read_lone_history(call.client, MemberDisk(member).recovery_epoch())
         if listed.lone_history != history:

@@ -156,7 +156,9 @@ async def _ended_rounds(
     if not (last := await read_head(call.client, keys, cluster_key, time.monotonic() + VOTE_S)):
         return []
     last_round = last.outcome.round
-    found = await read_evidence(call.client, feeder_id, first_round, limit + 1, newest_first, last_round)
+    found = await read_evidence(
+        call.client, feeder_id, first_round, limit + 1, newest_first, last_round, call.fetch_segment
+    )
     found.sort(key=lambda each: each.round)
     (marks,) = await call.client.read(Get(keys.unsigned(first_round), keys.unsigned(LAST)))
     marked = {each.key: each.value for each in marks}

@@ -19,12 +19,14 @@ from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.homes import Homes
 from lowmere.replica.api.login import name_among
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.history import History
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Condition, Delete, Get, Item, Operation, Put, RevisionIs, unchanged
 from lowmere.store.credentials import Role
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.segments import Segment
 
 RESTORE_LOOKS = 80
 HOW_TO_INSIST = "Nothing was changed. If it is meant, add --insist (in the API, insist=true)."
@@ -88,6 +90,10 @@ class Transaction:
         found = await self.client.read(*map(Get, keys))
         self.conditions.extend(map(unchanged, keys, found))
         return found
+
+    async def fetch_segment(self, segment: Segment) -> bytes:
+        """Gives readers of history what has left the store."""
+        return await History(self.config).fetch(segment)
 
     async def with_login(self) -> list[Condition]:
         """The conditions under which it may be stored. A replica's own change needs no login."""

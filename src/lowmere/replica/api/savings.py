@@ -12,7 +12,6 @@ from lowmere.core.protocol.savings import DaysSaving
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.routes import RequestContext, Routes
-from lowmere.store.client import Client
 from lowmere.store.feeder_log import count_evidence, read_evidence
 
 routes = Routes()
@@ -48,18 +47,22 @@ async def _savings(call: RequestContext, wanted: list[tuple[str, int]]) -> list[
     today = local_time(call.clock.now_s(), settings.timezone).date()
     for first in range(0, len(wanted), AT_ONCE):
         batch = [(feeder_id, today - timedelta(ago)) for feeder_id, ago in wanted[first : first + AT_ONCE]]
-        found += await asyncio.gather(*(_last_summed(call.client, settings, *each) for each in batch))
+        found += await asyncio.gather(*(_last_summed(call, settings, *each) for each in batch))
     return found
 
 
-async def _last_summed(client: Client, settings: Settings, feeder_id: str, day: date) -> DaysSaving | None:
+async def _last_summed(
+    call: RequestContext, settings: Settings, feeder_id: str, day: date
+) -> DaysSaving | None:
     midnights = (datetime.combine(day + timedelta(n), time(), ZoneInfo(settings.timezone)) for n in (0, 1))
     before, last = (settings.round_at(each.timestamp() - 0.001) for each in midnights)
     for limit in (1, SEARCHED_ROUNDS) if last > max(before, 0) else ():
-        found = await read_evidence(client, feeder_id, max(before, 0) + 1, limit, True, last)
+        found = await read_evidence(
+            call.client, feeder_id, max(before, 0) + 1, limit, True, last, call.fetch_segment
+        )
         found.sort(key=lambda each: -each.round)
         if saving := next((each.saving for each in found if each.saving), None):
-            return saving if before > 0 and await count_evidence(client, feeder_id, 1, before) else None
+            return saving if before > 0 and await count_evidence(call.client, feeder_id, 1, before) else None
         if not found:
             break
     return None

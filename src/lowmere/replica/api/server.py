@@ -56,6 +56,7 @@ from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.latest_keys import LatestKeys
 from lowmere.store.read_ahead import ReadAhead
 from lowmere.store.recovery_marker import HalfRestored, refuse_if_half_restored
+from lowmere.store.segments import MissingHistory
 from lowmere.store.versions import keep_packed
 
 log = logging.getLogger(__name__)
@@ -86,6 +87,7 @@ STATUS_CODES: dict[type, int] = {
     Conflict: 409,
     WrongClock: 421,
     NoOwner: 503,
+    MissingHistory: 503,
     HalfRestored: 503,
     Unavailable: 503,
 }

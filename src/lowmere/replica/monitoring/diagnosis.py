@@ -23,6 +23,7 @@ from lowmere.replica.ownership.clock_guard import is_in_the_future, would_skip_r
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
+from lowmere.store.segments import Lacking
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
@@ -133,10 +134,18 @@ def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
         yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, f"The upgrade ends once every replica runs.{left}")
 
 
-def copy_alarms(replicas: Iterable[ReplicaHealth], notes: dict[str, CopyNote]) -> Iterator[Alarm]:
-    """An alarm for each replica whose outside copy can't be written."""
-    for name in (each.name for each in replicas if each.name in notes and notes[each.name].failure):
-        yield Alarm(AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: it can't write its outside copy. See its log.")
+def copy_alarms(
+    replicas: Iterable[ReplicaHealth], notes: dict[str, CopyNote], lacking: dict[str, Lacking]
+) -> Iterator[Alarm]:
+    """An alarm for each replica whose outside copy can't be written, or that can't get some history."""
+    for name in (each.name for each in replicas):
+        if name in notes and notes[name].failure:
+            yield Alarm(
+                AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: it can't write its outside copy. See its log."
+            )
+        if name in lacking and not lacking[name].is_fetching:
+            text = f"{name}: no replica that answers has {lacking[name].count} of the files of old history."
+            yield Alarm(AlarmKind.HISTORY_MISSING, text)
 
 
 def not_voting(replica: ReplicaHealth) -> Alarm:

@@ -43,6 +43,7 @@ from lowmere.store.copy_notes import fresh_notes
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.recovery_marker import HalfRestored, RecoveryMarker, marker_in, refuse_if_half_restored
+from lowmere.store.segments import lacking_in
 from lowmere.store.upgrade import is_upgraded
 from lowmere.store.votes import VOTE_S
 
@@ -187,9 +188,10 @@ class Monitor:
             tariffs=tariffs,
             to_upgrade=self._detector.to_upgrade(each.name for each in listed.replicas),
         )
-        copies = fresh_notes(*await client.read(under(layout.COPIES)))
+        copies, lacking = await client.read(under(layout.COPIES), under(layout.LACKING))
         return with_alarms(
-            with_fault_times(health), [*find_alarms(health, gap), *copy_alarms(replicas, copies)]
+            with_fault_times(health),
+            [*find_alarms(health, gap), *copy_alarms(replicas, fresh_notes(copies), lacking_in(lacking))],
         )
 
     def _while_restoring(self, replicas: Sequence[ReplicaHealth], alarm: Alarm) -> Health:

@@ -9,6 +9,7 @@ damaged-N/     data that failed its checks. It is never deleted either
 proof-holder   after a clean stop, the replica that can vouch that this disk is current
 unproved       etcd was once started without proof that this disk was current
 outside-copy   where this replica has written its `outside_copy`
+history/       old changes, evidence, draws and digests that have left the store; see segments.py
 farm-keys      each farm's latest keys, as this replica has seen them
 signed.json    the last outcome that this replica signed for each feeder
 etcd.log

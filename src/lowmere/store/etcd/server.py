@@ -27,6 +27,7 @@ from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.recovery import SupervisorCommand
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.wal_records import Damaged
+from lowmere.store.segments import DIGEST, SegmentFolder
 
 SPREAD_S = 1.0
 
@@ -143,6 +144,7 @@ async def serve(
     app = web.Application(middlewares=[listed_only])
     app.add_routes([web.get("/status", answer), web.post("/order", take_order)])
     app.router.add_get("/log/{after}", partial(_send_tail, config))
+    app.router.add_get(f"/history/{{kind:[a-z]+}}/{{digest:{DIGEST}}}", partial(_send_segment, config))
     app.on_shutdown.append(stop_listening)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
@@ -162,3 +164,11 @@ async def _send_tail(config: MemberConfig, request: web.Request) -> web.Response
     except (ValueError, Damaged, OSError) as error:
         return web.Response(status=400, text=str(error))
     return web.Response(body=encode(tail))
+
+
+async def _send_segment(config: MemberConfig, request: web.Request) -> web.Response:
+    file = SegmentFolder.on_disk(config.data_dir).file(**request.match_info)
+    try:
+        return web.Response(body=await asyncio.to_thread(file.read_bytes))
+    except OSError as error:
+        return web.Response(status=404, text=error.strerror)
