@@ -5,7 +5,6 @@ import time
 
 import numpy as np
 
-from lowmere.core.protocol.live_sum.polled.messages import TickAnswer
 from lowmere.core.secagg.live.values import TICK_S
 from tests.secagg.live_rig import Feeder
 
@@ -21,12 +20,10 @@ def main() -> None:
     parser.add_argument("--late", type=float, default=0.05, help="the part of all replies that are late")
     parser.add_argument("--late-s", type=float, nargs=2, default=(1.0, 12.0), help="by between these")
     parser.add_argument("--outages", type=float, default=0.08, help="of a farm in an hour, of 20 s to 2 h")
-    parser.add_argument(
-        "--polled", action="store_true", help="as if no farm got signals: each tick has a poll"
-    )
+    parser.add_argument("--polled", action="store_true", help="run the last release's live sum")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    feeder, began_s = Feeder(options.farms, options.seed, repeats=not options.polled), time.process_time()
+    feeder, began_s = Feeder(options.farms, options.seed, is_upgraded=not options.polled), time.process_time()
     rng = feeder.rng
     feeder.delay_s = lambda farm, reply: rng.uniform(*options.late_s) if rng.random() < options.late else 0.0
     for _ in range(options.hours * HOUR):
@@ -42,10 +39,10 @@ def main() -> None:
         np.subtract(feeder.read_s, [each.taken_s for each in feeder.readings]),
     )
     wrong = sum(feeder.error_kw(each) != 0 for each in readings)
-    print(f"{len(readings)} of {feeder.polls} summed ({len(readings) / feeder.polls:.1%}), {wrong} wrongly")
-    print(f"poll to sum: median {np.median(waits_s):.1f} s, p99 {np.quantile(waits_s, 0.99):.1f} s")
+    print(f"{len(readings)} of {feeder.ticks} summed ({len(readings) / feeder.ticks:.1%}), {wrong} wrongly")
+    print(f"tick to sum: median {np.median(waits_s):.1f} s, p99 {np.quantile(waits_s, 0.99):.1f} s")
     print(f"longest gap {np.diff(feeder.read_s).max():.0f} s")
-    print(f"{feeder.owner.deals / options.hours:.1f} deals an hour")
+    print(f"{feeder.deals / options.hours:.1f} deals an hour")
     print(f"farms absent from a sum: {np.mean([each.absent.mean() for each in readings]):.1%}")
     month_mb = dict.fromkeys((kind for _, kind in feeder.bytes), 0.0)
     for (site_id, kind), size in feeder.bytes.items():
@@ -54,12 +51,14 @@ def main() -> None:
         month_mb[kind] += size / options.farms * MONTH_S / (3600 * options.hours) / 1e6
     kinds = ", ".join(f"{kind} {mb:.1f}" for kind, mb in month_mb.items())
     print(f"a mean farm's month, if no ack is shared: {sum(month_mb.values()):.0f} MB ({kinds})")
-    answers = sum(count for (_, kind), count in feeder.messages.items() if kind == TickAnswer.__name__)
+    answers = sum(count for (_, kind), count in feeder.messages.items() if kind.endswith("Answer"))
     kept = sum(
-        size for (_, kind), size in feeder.bytes.items() if kind.startswith(("Tick", "StockQ", "StockS"))
+        size
+        for (_, kind), size in feeder.bytes.items()
+        if kind.startswith(("Entry", "TickEntry", "TickAnswer", "StockQ", "StockS"))
     )
     print(f"a keeper's hour: {kept / answers * HOUR / 1e6:.2f} MB more, without framing")
-    print(f"CPU in all: {(time.process_time() - began_s) / feeder.polls * 1000:.1f} ms a tick")
+    print(f"CPU in all: {(time.process_time() - began_s) / feeder.ticks * 1000:.1f} ms a tick")
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.live_sum.polled.messages import Deal
+from lowmere.core.protocol.live_sum.messages import DealPads
 from lowmere.core.protocol.messages import FromFarm, Pong, ToFarm
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.farm.config import read_farm_config
@@ -49,7 +49,7 @@ class TimedFarm(RoundClient):
     def hear(self, message: ToFarm) -> FromFarm | None:
         was_held, reply = self.machine.battery.signal.held, super().hear(message)
         self.signals += isinstance(message, Signal)
-        if isinstance(message, Deal):
+        if isinstance(message, DealPads):
             self.deal_bytes = len(encode(message) + encode(reply))
         if isinstance(message, Signal | Pong):
             is_new = self.machine.battery.signal.held is not was_held

@@ -33,7 +33,7 @@ from lowmere.core.limits.export import share_of
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum import messages as live
-from lowmere.core.protocol.live_sum.polled import messages as polled
+from lowmere.core.protocol.live_sum.keeping import entry_in
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.core.protocol.replica_list import is_signed
 from lowmere.farm.app import FarmApp
@@ -179,17 +179,16 @@ class Site:
             case messages.Ack():
                 saved = self._disk.load().outcome
                 return {"saved_round": decode(saved.body, Outcome).round if saved else 0}
-            case polled.Report():
-                return {"ciphers": list(message.ciphers.items())}
+            case live.TickReport():
+                return {"ciphers": [(f"{each.epoch}/{each.number}", each.cipher) for each in message.shares]}
             case live.StockQuery():
                 claims = enumerate(message.claims, message.first)
                 self._sections[message.terms.epoch] |= {stock: claim.section for stock, claim in claims}
-            case polled.TickEntry():
-                (stocks, ages, _), fresh = message.entry.reports(), Counter[int | None]()
+            case live.EntryPiece(count=1):  # as on any feeder of under 900 farms
+                (stocks, ages, _), fresh = entry_in([message]).reports(), Counter[int | None]()
                 for stock, age in zip(stocks.tolist(), ages.tolist(), strict=True):
                     fresh[self._sections[message.epoch].get(stock)] += age == 0
                 return {
-                    "tick": message.entry.tick,
                     "fresh": fresh.total(),
                     "fewest": min(fresh.values(), default=0),
                 }

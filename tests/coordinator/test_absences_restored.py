@@ -21,4 +21,5 @@ async def test_the_loss_of_every_disk_loses_just_the_absences_since_the_backup(s
     backup = await read_store(scene.store)
     scene.store.put(key, encode(later))
     await restored.txn((), plan({}, await read_store(scene.store) if is_backed_up else backup))
-    assert await FeederLog(restored, ROSTER.feeder_id, 0).absences() == (later if is_backed_up else earlier)
+    absences, _ = await FeederLog(restored, ROSTER.feeder_id, 0).live_sum()
+    assert absences == (later if is_backed_up else earlier)

@@ -12,7 +12,7 @@ from lowmere.cli.farm_text import _now, account_text
 from lowmere.client.connection import Connection
 from lowmere.core.limits.envelope import PLANNED_SHARES
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.polled.messages import Report, Stock, TickAnswer
+from lowmere.core.protocol.live_sum.messages import EntryAnswer, PadStock, Share, TickReport
 from lowmere.core.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
 from lowmere.core.secagg.live.shares import SharedPads
 from lowmere.farm import control_loop
@@ -245,21 +245,24 @@ async def test_a_message_that_left_meanwhile_is_listed_once(rig, fault, is_kille
 
 
 async def test_the_live_sums_ticks_share_one_record_for_each_write_and_are_all_counted(rig):
-    writer, reports = BufferedWriter(rig.logbook, rig), [Report(n, {7: 9}, int(n == 30)) for n in range(36)]
+    writer, share = BufferedWriter(rig.logbook, rig), Share(1, 7, 9, bytes(28), bytes(8))
+    reports = [TickReport(n, 1, (share,), int(n == 30)) for n in range(36)]
     for report in reports:
         rig.time_s += 10
-        assert await writer.note_sent("host:1", report) and await writer.note_sent("host:1", TickAnswer(1, 5))
+        assert await writer.note_sent("host:1", report) and await writer.note_sent(
+            "host:1", EntryAnswer(1, 1, (5,))
+        )
         if report.tick % 18 == 17:
             await writer.write()
-    await writer.note_sent("host:1", Stock(1, SharedPads(bytes(12_000), bytes(396), bytes(96))))
+    await writer.note_sent("host:1", PadStock(1, SharedPads(bytes(12_000), bytes(396), bytes(96))))
     listed = rig.logbook.messages(None)
-    assert [each.kind for each in listed] == ["Report", "TickAnswer"] * 2 + ["Stock"]
+    assert [each.kind for each in listed] == ["TickReport", "EntryAnswer"] * 2 + ["PadStock"]
     assert listed[2].contents == {"messages": 18, "last_tick": 35, "masked_values": 18, "highest_beyond": 1}
     assert listed[4].contents["masked"] == "[12000 unreadable bytes]"
     totals = {each.kind: (each.messages, each.size_bytes) for each in rig.logbook.totals()}
-    assert totals["Report"] == (36, sum(len(encode(each)) for each in reports))
-    assert [each.kind for each in rig.logbook.messages(5)] == ["Stock"]
-    assert "36 Report" in account_text(summarise_farm(rig.config, rig.time_s, None))
+    assert totals["TickReport"] == (36, sum(len(encode(each)) for each in reports))
+    assert [each.kind for each in rig.logbook.messages(5)] == ["PadStock"]
+    assert "36 TickReport" in account_text(summarise_farm(rig.config, rig.time_s, None))
 
 
 async def test_the_longest_name_of_a_message_is_set_apart_from_its_meaning(rig):

@@ -3,12 +3,23 @@
 import contextlib
 import copy
 from functools import cache
+from typing import get_args
 
 import pytest
 
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, PassedSeeds, StockQuery
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Poll, Stock, TickEntry
+from lowmere.core.protocol.live_sum.messages import (
+    DealPads,
+    EntryPiece,
+    LiveFromFarm,
+    LiveToFarm,
+    PadStock,
+    PassedSeeds,
+    StockQuery,
+    StockTags,
+    TickTiming,
+)
+from lowmere.core.protocol.live_sum.polled.messages import PolledToFarm, Stock
 from lowmere.core.protocol.messages import from_farm, to_farm
 from lowmere.core.protocol.meter_messages import Compare, Excess, excess_steps, from_meter, to_meter
 from lowmere.core.secagg.masks import Refusal
@@ -23,10 +34,10 @@ from tests.secagg.test_live_hostile import (
 
 
 @cache
-def heard_by_a_keeper() -> tuple[Feeder, list]:
+def heard_by_a_keeper(is_upgraded: bool) -> tuple[Feeder, list]:
     """Each message that a keeper hears, with its machine as it was just before."""
-    feeder, hostile = with_a_hostile_keeper()
-    hostile.tamper = only(Stock, lambda stock: without_seeds(stock, 1))
+    feeder, hostile = with_a_hostile_keeper(is_upgraded=is_upgraded)
+    hostile.tamper = only(PadStock | Stock, lambda stock: without_seeds(stock, 1))
     keeper, heard = feeder.keepers()[0][1], []
     hear = keeper.hear
     keeper.hear = lambda message: heard.append((copied(keeper.machine), message)) or hear(message)
@@ -39,9 +50,11 @@ def copied(machine):
     return copy.deepcopy(machine, {id(each): each for each in shared})
 
 
-@pytest.mark.parametrize("kind", [Deal, StockQuery, PassedSeeds, Poll, TickEntry])
+@pytest.mark.parametrize(
+    "kind", [DealPads, StockQuery, PassedSeeds, StockTags, TickTiming, EntryPiece, *get_args(PolledToFarm)]
+)
 def test_a_farm_answers_or_refuses_whatever_an_owner_says(kind, record_property):
-    feeder, heard = heard_by_a_keeper()
+    feeder, heard = heard_by_a_keeper(kind not in get_args(PolledToFarm))
     at = next(index for index, (_, message) in enumerate(heard) if isinstance(message, kind))
     accepted = 0
     for rng in tries(kind.__name__, 400, record_property):
@@ -55,9 +68,9 @@ def test_a_farm_answers_or_refuses_whatever_an_owner_says(kind, record_property)
     assert accepted > 40
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(4))
 def test_whatever_a_keeper_sends_the_owner_loses_no_tick_and_stays_in_its_range(seed, record_property):
-    feeder, hostile = with_a_hostile_keeper(seed=seed)
+    feeder, hostile = with_a_hostile_keeper(seed=seed, is_upgraded=seed < 3)
     inputs, said = tries(f"live {seed}", 3000, record_property), {}
 
     def flood(reply):

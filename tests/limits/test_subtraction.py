@@ -66,6 +66,7 @@ def live_sums(world, ticks, away, quantity=Quantity.DRAW, new_owner_at=(), recor
         kw = np.array([np.nan if site_id == ONE and tick in away else 20.0 for site_id in site_ids])
         for site_id, absence in record.note(site_ids, live.tick(tick, 900.0 * FIRST + TICK_S * tick, kw)):
             world.tell(site_id, absence)
+            record.acknowledge(site_id, absence.end_s)
     return record
 
 

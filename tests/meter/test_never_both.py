@@ -137,12 +137,12 @@ async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap()
 
 def test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_lacked_it():
     last, new = Rig(), Rig()
-    last.live_sum.absences.began_s = NOW_S - 9000
+    last.live_sum.absences.record.began_s = NOW_S - 9000
     sites = (*FEEDER.sites, replace(FEEDER.sites[0], site_id="new"))
     new.live_sum.machine.follow(NOW_S, None)
     new.feedback.follow(
         CapsInForce(replace(FEEDER, sites=sites), outlook_at(int(NOW_S // 900), 1000.0, (), ()))
     )
-    new.live_sum.absences = decode(encode(last.live_sum.absences), Absences)
+    new.live_sum.absences.record = decode(encode(last.live_sum.absences.record), Absences)
     new.live_sum.follow()
-    assert new.live_sum.absences.lacked_since_s == {"new": NOW_S - 9000}
+    assert new.live_sum.absences.record.lacked_since_s == {"new": NOW_S - 9000}

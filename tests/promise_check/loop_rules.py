@@ -216,13 +216,14 @@ def no_evidence_no_awards(run: Timeline) -> Cases:
 def live_sums_hide_each_farm(run: Timeline) -> Cases:
     """No pad hides two values, and a keeper answers a tick once, for at least 8 fresh farms"""
     used = {}
-    for report in run["Report"]:
+    for report in run["TickReport"]:
         for stock, cipher in report.ciphers:
             yield used.setdefault((report.farm, stock, report.tick), cipher) == cipher, report
-    reports, entries = grouped(run["Report"], "tick"), grouped(run["TickEntry"], "farm", "tick")
-    for (farm, tick), answers in grouped(run["TickAnswer"], "farm", "tick").items():
+    reports, entries = grouped(run["TickReport"], "tick"), grouped(run["EntryPiece"], "farm", "tick")
+    for (farm, tick), answers in grouped(run["EntryAnswer"], "farm", "tick").items():
         epochs = {each.epoch for each in entries[farm, tick] if each.fresh >= 8}
-        yield len(answers) <= len(epochs) and len(grouped(reports[tick], "farm")) >= 8, answers[-1]
+        different = {each.sha for each in answers}  # A repeated entry gets the same answer.
+        yield len(different) <= len(epochs) and len(grouped(reports[tick], "farm")) >= 8, answers[-1]
 
 
 @rule("SIG-6 P5")
@@ -232,7 +233,7 @@ def branch_totals_hide_each_farm(run: Timeline) -> Cases:
         return
     for question, answer, *key in (
         ("Unmask", "MaskTotal", "round", "attempt"),
-        ("TickEntry", "TickAnswer", "tick"),
+        ("EntryPiece", "EntryAnswer", "tick"),
     ):
         asked = grouped(run[question], "farm", *key)
         for subject, answers in grouped(run[answer], "farm", *key).items():
@@ -281,7 +282,7 @@ def a_shown_draw_was_lately_sent(run: Timeline) -> Cases:
     posted = grouped(readings, "reading_kw")
     for call in _watched(run):
         if (kw := call.live.get("draw_kw")) is not None:
-            sources = run["TickAnswer"] if call.live["source"] == "farms" else posted.get(kw, readings)
+            sources = run["EntryAnswer"] if call.live["source"] == "farms" else posted.get(kw, readings)
             yield (
                 any(
                     call.start - SHOWN_S < each.t and getattr(each, "start", each.t) < call.t

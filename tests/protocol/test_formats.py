@@ -23,6 +23,7 @@ from lowmere.core.protocol.codec import Malformed, NewerFormat, decode, decode_j
 from lowmere.core.protocol.farm.machine import Saved
 from lowmere.core.protocol.joining import MeterToken, Token
 from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.messages import FromFarm, Hello, SignedOutcome, SignedReplicaList, ToFarm
 from lowmere.core.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.core.protocol.outcome import Outcome
@@ -63,7 +64,7 @@ KINDS |= by_name(Entry, Evidence, Head, Outcome, Policy, SignedOutcome, Digest, 
 KINDS |= by_name(Backup, Bootstrap, Settings, Feeder, Prices, TemporaryCap, AuditEntry, RecoveryMarker)
 KINDS |= by_name(Enrolment, MeterEnrolment, ReplicaList, SignedReplicaList)
 KINDS |= by_name(Heartbeat, FeederProgress, MissingFarms, ReportCounts, ReportGroup, DrawRecord)
-KINDS |= by_name(Absences, OpenAdrLink, Turn, TariffTerms, CapsEntry)
+KINDS |= by_name(Absences, SumRecord, OpenAdrLink, Turn, TariffTerms, CapsEntry)
 RATES = "Europe/Dublin", 0.5, 0.25, (Rate("23:00", "08:00", ("sat",), (1,), 0.125, 0.0625),)
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

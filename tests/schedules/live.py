@@ -19,7 +19,8 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.machine import Clocks
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
+from lowmere.core.protocol.live_sum.keeping import entry_in
+from lowmere.core.protocol.live_sum.messages import EntryAnswer, EntryPiece, LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.live_sum.polled.messages import TickAnswer, TickEntry
 from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.core.protocol.signal_messages import WHOLE
@@ -93,6 +94,7 @@ class LiveOwnership(Ownership):
         schedule.record(Started(fence, clock.uptime_s()))
         token = _ownership.set(self)
         super().__init__(schedule, fence, clock)
+        self.owner.is_upgraded = schedule.is_upgraded
         _ownership.reset(token)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
@@ -111,6 +113,7 @@ class LiveFarm(Farm):
     def __init__(self, schedule: "LiveSchedule", site_id: str) -> None:
         self.load_kw, self.battery_kw = schedule.rng.uniform(0.5, 0.7) * workload.PEAK_KW, 0.0
         self._stored_kwh, self._sampled_s = 20.0, 0.0
+        self._is_retimed = asyncio.Event()
         self._lie = schedule.rng.choice(LIES) if site_id in schedule.hostile else None
         super().__init__(schedule, site_id)
 
@@ -126,7 +129,10 @@ class LiveFarm(Farm):
         elif isinstance(message, LiveToFarm):
             if reply := self._answer(message):
                 connection.send(reply)
-            if isinstance(reply, TickAnswer) and self._faults.strikes("keeper is asked too much"):
+            self._is_retimed.set()
+            if isinstance(reply, EntryAnswer | TickAnswer) and self._faults.strikes(
+                "keeper is asked too much"
+            ):
                 self._pry(message)
         else:
             self._schedule.record(FarmHeard(self.site_id, message))
@@ -158,11 +164,14 @@ class LiveFarm(Farm):
         )
 
     async def keep_repeating(self) -> None:
-        """Send each report that it has promised, unasked."""
+        """Send each report when it is due."""
         while True:
-            wait_s = self._machine.live.repeat_due_s - self._clock.uptime_s()
-            await asyncio.sleep(min(wait_s + 1e-6, TICK_S))
-            if (report := self._machine.live.repeat(self._clock.uptime_s())) and self._connection:
+            wait_s = self._machine.live.report_due_s - self._clock.uptime_s()
+            self._is_retimed.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(wait_s + 1e-6, TICK_S)):
+                    await self._is_retimed.wait()
+            if (report := self._machine.live.due_report(self._clock.uptime_s())) and self._connection:
                 self._faults.struck["reports sent unasked"] += 1
                 self._schedule.record(FarmSaid(self.site_id, report))
                 self._connection.send(report)
@@ -173,15 +182,18 @@ class LiveFarm(Farm):
             reply = self._machine.live.received(self._clock.uptime_s(), message)
             if isinstance(reply, TickAnswer) and self._lie == "false answers":
                 reply = replace(reply, total=(reply.total + 10**5) % P)
+            if isinstance(reply, EntryAnswer) and self._lie == "false answers":
+                reply = replace(reply, totals=((reply.totals[0] + 10**5) % P,))
             if reply:
                 self._schedule.record(FarmSaid(self.site_id, reply))
             return reply
         return None
 
-    def _pry(self, asked: TickEntry) -> None:
+    def _pry(self, asked: EntryPiece | TickEntry) -> None:
         """Ask for the same tick without one farm, and for the next with seven."""
-        numbers, ages, ciphers = asked.entry.reports()
-        for tick, count in (asked.entry.tick, len(numbers) - 1), (asked.entry.tick + 1, 7):
+        whole = asked.entry if isinstance(asked, TickEntry) else entry_in([asked])
+        numbers, ages, ciphers = whole.reports()
+        for tick, count in (whole.tick, len(numbers) - 1), (whole.tick + 1, 7):
             entry = Entry.of(tick, numbers[:count], ages[:count].astype(np.uint8), ciphers[:count])
             self._answer(TickEntry(asked.epoch, entry))
 
@@ -203,7 +215,6 @@ class LiveFarm(Farm):
         super()._boot()
         self._schedule.record(Started(self.site_id, self._clock.uptime_s()))
         live, self._machine.battery._step_inputs = self._machine.live, self._hungry
-        live.can_repeat = lambda uptime_s: self.is_steered
         live.entropy = self._schedule.rng.randbytes
         live.level_hook = (lambda level: 0) if self._lie == "lowest level" else None
         live.pads_hook = (lambda pads: pads + 2**12) if self._lie == "false pads" else None
@@ -236,6 +247,8 @@ class LiveSchedule(Schedule):
         self._loop, self._calm_s = PausingLoop(), STORMY_S
         self._silent_until_s = dict.fromkeys(METERS, 0.0)
         self.feeder = replace(workload.FEEDER, cap_kw=CAP_KW, metered=seed % 3 == 0)
+        self.is_upgraded = seed % 7 != 6  # If not, the live sum is polled.
+        self.relays.are_used |= not self.is_upgraded
         self.hostile = (self.rng.choice(list(workload.SITES)),) if seed % 2 else ()
         self._rosters: list[frozenset[str]] = []
         round_s = self.settings.round_s

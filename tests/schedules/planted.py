@@ -20,8 +20,8 @@ from lowmere.core.protocol.farm.keeper import FarmKeeper
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Reaction
 from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.trust import Trust
-from lowmere.core.protocol.live_sum.epoch import Epoch
-from lowmere.core.protocol.live_sum.farm import FarmLiveSum
+from lowmere.core.protocol.live_sum.plan import SumPlan
+from lowmere.core.protocol.live_sum.reporter import Reporter
 from lowmere.core.protocol.messages import Query, SignedOutcome
 from lowmere.core.protocol.owner.attempts import Attempts
 from lowmere.core.protocol.owner.phases import Phase
@@ -312,10 +312,10 @@ def a_poll_is_answered_twice(can_report, pads, tick):
     return pads.terms.covers(tick)
 
 
-@around(FarmLiveSum, "_stock", "PAD_ONCE:", live=True)
-def pads_follow_from_the_farms_name(stock, live, deal):
+@around(Reporter, "new_stock", "PAD_ONCE:", live=True)
+def pads_follow_from_the_farms_name(stock, live, *dealt):
     live.entropy = random.Random(live.card.site_id).randbytes
-    return stock(live, deal)
+    return stock(live, *dealt)
 
 
 @around(keeper.Keeper, "answer", "TICK_ONCE:", live=True)
@@ -339,6 +339,6 @@ def pads_are_not_proved(holds, *arguments):
     return True
 
 
-@around(Epoch, "_range", "LIVE_RANGE:", live=True)
-def a_range_is_wider_than_the_connection(range_of, epoch, site_id):
-    return range_of(epoch, site_id)._replace(high_kw=200)
+@around(SumPlan, "range_at", "LIVE_RANGE:", live=True)
+def a_range_is_wider_than_the_connection(range_at, plan, place):
+    return range_at(plan, place)._replace(high_kw=200)

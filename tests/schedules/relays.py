@@ -22,12 +22,12 @@ class Relays:
     """Gives each connection one of its owner's three relays. In three seeds of five, there are none."""
 
     def __init__(self, schedule: "Schedule", seed: int) -> None:
-        self.schedule, self._are_used, self._numbers = schedule, seed % 5 in (2, 4), itertools.count()
+        self.schedule, self.are_used, self._numbers = schedule, seed % 5 in (2, 4), itertools.count()
         self._faults = Faults(random.Random(seed), 0.0, (), RELAY_CHANCES)
         self._running: dict[tuple[int, int], Relay] = {}  # by fence and replica
 
     def choose(self, ownership: "Ownership") -> "Relay | None":
-        if not self._are_used:
+        if not self.are_used:
             return None
         place = ownership.fence, self._faults.rng.randrange(3)
         if place not in self._running or not self._running[place].alive:

@@ -8,15 +8,26 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.live_sum.epoch import SumPlan
+from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm
-from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.protocol.live_sum.polled.messages import Poll, Report
-from lowmere.core.protocol.relay.machine import LOCAL, RelayMachine
+from lowmere.core.protocol.live_sum.messages import (
+    LiveFromFarm,
+    LiveToFarm,
+    TickFromFarm,
+    TickReport,
+    TickToFarm,
+)
+from lowmere.core.protocol.live_sum.owner import OwnerStart
+from lowmere.core.protocol.live_sum.plan import SumPlan
+from lowmere.core.protocol.live_sum.polled.either import EitherSum
+from lowmere.core.protocol.live_sum.polled.messages import Report
+from lowmere.core.protocol.live_sum.record import SumRecord
+from lowmere.core.protocol.relay.machine import RelayMachine
 from lowmere.core.protocol.relay.messages import FromRelay, Held, ToRelay
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.core.secagg.masks import Keyring, Refusal
@@ -24,7 +35,9 @@ from lowmere.core.secagg.masks import Keyring, Refusal
 ENROLMENT = bytes(range(32))
 START_S = 1.8e9
 ONE_WAY_S = 0.05
+STORE_S = 0.02
 LOW_KW, HIGH_KW = -27, 100  # so that a level is 1 kW
+RELAYS = "a", "b", "c"
 
 
 class Farm:
@@ -36,8 +49,9 @@ class Farm:
         self.card = sign_card(ENROLMENT, self.site_id, "f", mask_public_key(self.secret))
         self.keyring = Keyring(self.secret, self.card, public_key(ENROLMENT))
         self.tamper: Callable[[LiveFromFarm], LiveFromFarm | None] = lambda reply: reply
-        self.relay = LOCAL  # through which it connects
-        self.line = 0  # Each connection has its own number, and 0 is none.
+        self.relay = RELAYS[0]  # through which it connects
+        self.is_old = False  # It greets as a farm of the last release.
+        self.line = 0  # Each session has its own number, and 0 is none.
         self.is_silent = False  # Its line is down, but the owner has not been told.
         self.free_s = {True: 0.0, False: 0.0}  # by direction, since a connection keeps its order
         self.sent_kw: dict[int, float] = {}  # by tick
@@ -46,7 +60,8 @@ class Farm:
     def restart(self) -> None:
         self.machine = FarmLiveSum(self.card, self.keyring, 0.0, self._read)
         self.machine.entropy = self.feeder.rng.bytes
-        self.machine.can_repeat = lambda uptime_s: self.feeder.repeats
+        self.machine.polled.is_signalled = lambda uptime_s: self.feeder.repeats
+        self._timer_s = math.inf
 
     def _read(self, uptime_s: float) -> tuple[float, float] | None:
         kw = self.feeder.kw[self.place]
@@ -54,32 +69,43 @@ class Farm:
 
     def hear(self, message: LiveToFarm) -> LiveFromFarm | None:
         try:
-            reply = self.machine.received(self.feeder.uptime_s, message)
+            return self._said(self.machine.received(self.feeder.now_s, message))
         except Refusal as refusal:
             self.feeder.refusals.append((self.site_id, str(refusal)))
             return None
-        return reply and self._said(reply)
 
-    def _said(self, reply: LiveFromFarm) -> LiveFromFarm | None:
-        if isinstance(reply, Report):
-            if reply.ciphers or reply.tick not in self.sent_kw:
+    def _said(self, reply: LiveFromFarm | None) -> LiveFromFarm | None:
+        if isinstance(reply, TickReport | Report) and reply is not self.feeder.last_said.get(self.site_id):
+            self.feeder.last_said[self.site_id] = reply
+            has_value = reply.shares if isinstance(reply, TickReport) else reply.ciphers
+            if has_value or reply.tick not in self.sent_kw:
                 self.sent_kw[reply.tick] = self.feeder.kw[self.place]
-            if reply.repeats:
-                self.feeder.after(self.machine.repeat_due_s - self.feeder.uptime_s, self._repeat)
-        return self.tamper(reply)
+        if (due_s := self.machine.report_due_s) != self._timer_s and due_s < math.inf:
+            self._timer_s = due_s
+            self.feeder.after(due_s - self.feeder.now_s, self._report)
+        return reply and self.tamper(reply)
 
-    def _repeat(self) -> None:
-        if (report := self.machine.repeat(self.feeder.uptime_s + 1e-3)) and (said := self._said(report)):
+    def _report(self) -> None:
+        if said := self._said(self.machine.due_report(self.feeder.now_s + 1e-6)):
             self.feeder.send(self, said)
 
 
 class Feeder:
-    """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact."""
+    """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact.
 
-    def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0, repeats: bool = True) -> None:
-        self.repeats = repeats  # whether farms send reports unasked
+    Unless `is_upgraded`, the sum is polled. With `repeats`, polled farms send reports unasked.
+    """
+
+    def __init__(
+        self,
+        count: int = 12,
+        seed: int = 0,
+        noise_kw: float = 0.0,
+        is_upgraded: bool = True,
+        repeats: bool = True,
+    ) -> None:
+        self.is_upgraded, self.repeats = is_upgraded, repeats
         self.rng, self.now_s, self.fence = np.random.default_rng(seed), START_S, 0
-        self.set_back_s = 0.0  # The farms' uptime does not go back with the clock.
         self.farms = [Farm(self, place) for place in range(count)]
         self.by_id = {farm.site_id: farm for farm in self.farms}
         ranges = Ranges.of_draws(np.full(count, LOW_KW), np.full(count, HIGH_KW))
@@ -89,29 +115,60 @@ class Feeder:
         self.delay_s: Callable[[Farm, LiveFromFarm], float] = lambda farm, reply: 0.0  # of a reply, extra
         # Of each copy that arrives of a message to or from this relay.
         self.link_delays_s: Callable[[str], list[float]] = lambda relay: [0.0]
+        # If set, a tick's messages need no session and keep no order. It gives the delay of each copy.
+        self.datagram_delays_s: Callable[[Farm, LiveToFarm | LiveFromFarm], list[float]] | None = None
+        self.record, self.cluster, self.has_lease = SumRecord(), b"replicas", True
+        self.asked = defaultdict[str, AskedTick](AskedTick)  # by relay
+        self.last_said: dict[str, LiveFromFarm] = {}
+        self.last_relayed: dict[str, tuple[TickReport, float]] = {}  # as relays replay them to a new owner
         self.readings: list[SumReading] = []
         self.read_s: list[float] = []
         self.refusals: list[tuple[str, str]] = []
         self.log: list[tuple[str, LiveToFarm | LiveFromFarm]] | None = None
-        self.polls, self.bytes, self.messages = 0, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
+        self.ticks, self.bytes, self.messages = 0, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
         self._events: list[tuple[float, int, Callable[[], None]]] = []
-        self._numbers = itertools.count(1)
+        self._numbers, self._is_storing, self._tick = itertools.count(1), False, 0
         self.new_owner()
         for farm in self.farms:
             self.connect(farm)
 
     @property
-    def uptime_s(self) -> float:
-        return self.now_s + self.set_back_s
+    def epochs(self) -> list[Epoch]:
+        return self.owner.deals.epochs
 
-    def new_owner(self) -> None:
-        """Replace the owner. Every connection is lost."""
+    @property
+    def deals(self) -> int:
+        """How many the present owner has made."""
+        return self.owner.carried.deals.count + self.owner.polled.deals.count
+
+    @property
+    def tick(self) -> int:
+        """The owner's."""
+        return self.owner._in_use._clock.tick
+
+    def lose_owner(self) -> None:
+        """Every session ends. Farms go on reporting to their relays."""
         self.fence += 1
-        self.owner = OwnerLiveSum("f", self.fence, self.now_s)
+        self.owner = EitherSum(OwnerStart("f", 0, 0), self.now_s, None, lambda: False, lambda: False)
+
+    def new_owner(self, clock_ahead_s: float = 0.0, replays: bool = True, relays=RELAYS) -> None:
+        """Replace the owner, with one that has links to these relays. No farm has a session with it yet."""
+        self.fence += 1
+        start = OwnerStart(
+            "f", self.fence, int((self.now_s + clock_ahead_s) // TICK_S), 2, self.cluster, self.record
+        )
+        self.owner = EitherSum(start, self.now_s, None, lambda: self.is_upgraded, lambda: self.has_lease)
         self.owner.follow(self.now_s, self.plan)
-        self.relays = defaultdict[str, RelayMachine](RelayMachine)
+        self.relays: dict[str, RelayMachine] = {}
+        self._is_storing = False
+        for relay in relays:
+            self.owner.relay_linked(self.now_s, relay)
         for farm in self.farms:
             farm.line = 0
+        for site_id, (report, at_s) in self.last_relayed.items() if replays else ():
+            if self.by_id[site_id].relay in relays:
+                self.owner.received(self.now_s, site_id, report, self.now_s - at_s)
+        self._flush()
 
     def follow(self, plan: SumPlan) -> None:
         self.plan = plan
@@ -120,7 +177,10 @@ class Feeder:
 
     def connect(self, farm: Farm) -> None:
         farm.line, farm.is_silent, farm.free_s = next(self._numbers), False, {True: 0.0, False: 0.0}
-        self.owner.joined(self.now_s, farm.card, farm.machine.ready(), farm.relay)
+        ready = farm.machine.ready()
+        self.owner.joined(
+            self.now_s, farm.card, replace(ready, tagged=None) if farm.is_old else ready, farm.relay
+        )
         self._flush()
 
     def disconnect(self, farm: Farm) -> None:
@@ -138,8 +198,11 @@ class Feeder:
 
     def keepers(self) -> list[list[Farm]]:
         """Those of the epoch in use."""
-        groups = self.owner.epochs[0].terms.groups
-        return [[self.by_id[seat.card.site_id] for seat in group] for group in groups]
+        return [[self.by_id[seat.card.site_id] for seat in group] for group in self.epochs[0].terms.groups]
+
+    def others(self) -> list[Farm]:
+        """The farms that are not keepers."""
+        return [farm for farm in self.farms if farm.site_id not in self.epochs[0].keepers.seats]
 
     def run(self, ticks: float) -> list[SumReading]:
         """Let so many ticks pass, and return their readings."""
@@ -155,7 +218,7 @@ class Feeder:
         return self.readings[before:]
 
     def error_kw(self, reading: SumReading, without: Farm | None = None) -> float:
-        """The reading's total, less what its counted farms really drew when they were polled."""
+        """The reading's total, less what its counted farms really drew when they reported."""
         counted = [
             each for each in self.farms if reading.age[each.place] != NOT_COUNTED and each is not without
         ]
@@ -167,17 +230,27 @@ class Feeder:
         data = self._noted(farm, reply, encode(reply))
 
         def arrive() -> None:
-            if farm.relay and isinstance(reply, Held):
-                self.relays[farm.relay].from_farm(farm.site_id, decode(data, LiveFromFarm))
+            if isinstance(message := decode(data, LiveFromFarm), Held):
+                self._relay(farm.relay).from_farm(farm.site_id, message)
                 self._flush()
-            else:
-                self._read(self.owner.received(self.now_s, farm.site_id, decode(data, LiveFromFarm)))
+                return
+            last = self.last_relayed.get(farm.site_id)
+            if (
+                isinstance(message, TickReport)
+                and message.shares
+                and not (last and last[0].tick >= message.tick)
+            ):
+                self.last_relayed[farm.site_id] = message, self.now_s
+            self._read(self.owner.received(self.now_s, farm.site_id, message))
 
-        self._carry(farm, True, self.delay_s(farm, reply), arrive)
+        self._carry(farm, reply, self.delay_s(farm, reply), arrive)
 
     def lose_relay(self, relay: str) -> None:
         self.owner.relay_lost(self.now_s, relay)
         self._flush()
+
+    def _relay(self, name: str) -> RelayMachine:
+        return self.relays.setdefault(name, RelayMachine(self.asked[name]))
 
     def _read(self, reading: SumReading | None) -> None:
         if reading:
@@ -185,32 +258,51 @@ class Feeder:
             self.read_s.append(self.now_s)
         self._flush()
 
-    def _cross_link(self, relay: str, message: ToRelay | FromRelay) -> None:
+    def _cross_link(self, fence: int, relay: str, message: ToRelay | FromRelay) -> None:
+        if fence != self.fence:
+            return
         if isinstance(message, ToRelay):
-            self.relays[relay].from_owner(decode(encode(message), ToRelay))
+            self._relay(relay).from_owner(decode(encode(message), ToRelay))
             self._flush()
         else:
             self._read(self.owner.from_relay(self.now_s, relay, decode(encode(message), FromRelay)))
 
+    def _store(self, fence: int, record: SumRecord) -> None:
+        if fence == self.fence:
+            self.record, self._is_storing = decode(encode(record), SumRecord), False
+            self.owner.carried.stored(self.now_s, record)
+            self._flush()
+
     def _flush(self) -> None:
+        if self.tick != self._tick and self.epochs:
+            self.ticks, self.kw = self.ticks + 1, self.next_kw()
+        self._tick = self.tick
+        if self.owner.carried.has_unstored and not self._is_storing:
+            self._is_storing = True
+            self.after(STORE_S, partial(self._store, self.fence, self.owner.carried.record()))
         answers = [(name, each) for name, relay in self.relays.items() for each in relay.outbox()]
         for relay, message in self.owner.relay_outbox() + answers:
             for delay_s in self.link_delays_s(relay):
-                self.after(delay_s, partial(self._cross_link, relay, message))
+                self.after(delay_s, partial(self._cross_link, self.fence, relay, message))
         for site_ids, message in self.owner.outbox():
-            if isinstance(message, Poll):
-                self.polls, self.kw = self.polls + 1, self.next_kw()
             heard = decode(data := encode(message), LiveToFarm)
             for farm in map(self.by_id.get, site_ids):
                 self._noted(farm, message, data)
-                self._carry(farm, False, 0.0, lambda farm=farm, heard=heard: self._deliver(farm, heard))
+                self._carry(farm, message, 0.0, partial(self._deliver, farm, heard))
 
     def _deliver(self, farm: Farm, message: LiveToFarm) -> None:
         if reply := farm.hear(message):
             self.send(farm, reply)
 
-    def _carry(self, farm: Farm, is_up: bool, extra_s: float, arrive: Callable[[], None]) -> None:
-        if (line := farm.line) and not farm.is_silent:
+    def _carry(self, farm: Farm, message, extra_s: float, arrive: Callable[[], None]) -> None:
+        if farm.is_silent:
+            return
+        if self.datagram_delays_s and isinstance(message, TickFromFarm | TickToFarm):
+            machine = farm.machine  # What was for an earlier boot does not open.
+            for delay_s in self.datagram_delays_s(farm, message):
+                self.after(ONE_WAY_S + extra_s + delay_s, lambda: farm.machine is machine and arrive())
+        elif line := farm.line:
+            is_up = isinstance(message, LiveFromFarm)
             farm.free_s[is_up] = at_s = max(farm.free_s[is_up], self.now_s + ONE_WAY_S + extra_s)
             heapq.heappush(self._events, (at_s, next(self._numbers), lambda: farm.line == line and arrive()))
 

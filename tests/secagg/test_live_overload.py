@@ -5,9 +5,14 @@ import pytest
 
 from lowmere.core.protocol.live_sum import deal_window
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
-from lowmere.core.protocol.live_sum.epoch import STALLED_S
-from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Stock, TickAnswer
+from lowmere.core.protocol.live_sum.messages import (
+    DealPads,
+    EntryAnswer,
+    PadStock,
+)
+from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
+from lowmere.core.protocol.live_sum.record import SumRecord
+from lowmere.core.protocol.live_sum.stocks import STALLED_S
 from tests.secagg.live_rig import Feeder
 
 WINDOW = 8
@@ -25,7 +30,7 @@ def share_one_link(feeder: Feeder, stocks_per_s: float) -> list[float]:
 
     def delay_s(farm, reply) -> float:
         nonlocal free_s
-        free_s = max(free_s, feeder.now_s) + isinstance(reply, Stock) / stocks_per_s
+        free_s = max(free_s, feeder.now_s) + isinstance(reply, PadStock) / stocks_per_s
         waits_s.append(free_s - feeder.now_s)
         return waits_s[-1]
 
@@ -39,7 +44,7 @@ def test_on_a_link_that_takes_a_minute_over_the_stocks_one_deal_ends_and_ticks_g
     counted = [np.count_nonzero(~each.absent) for each in feeder.run(9)]
     assert max(waits_s) < 3
     assert len(counted) >= 7 and counted == sorted(counted) and counted[-1] == 180
-    assert feeder.owner.deals == 1 and not any(map(feeder.error_kw, feeder.readings))
+    assert feeder.deals == 1 and not any(map(feeder.error_kw, feeder.readings))
 
 
 def test_an_epoch_that_is_dealt_slowly_takes_over_only_once_it_has_every_farm():
@@ -48,7 +53,7 @@ def test_an_epoch_that_is_dealt_slowly_takes_over_only_once_it_has_every_farm():
     share_one_link(feeder, 3)
     feeder.follow(feeder.plan._replace(noise_kw=1.0))
     assert [each.age.max() for each in feeder.run(7)] == [0] * 7
-    assert [epoch.terms.noise_kw for epoch in feeder.owner.epochs] == [1.0]
+    assert [epoch.terms.noise_kw for epoch in feeder.epochs] == [1.0]
 
 
 def test_the_window_opens_on_a_quick_link():
@@ -59,15 +64,15 @@ def test_the_window_opens_on_a_quick_link():
 @pytest.mark.parametrize("how", ["is left", "stalls"])
 def test_a_workers_second_feeder_is_dealt_once_its_first_makes_room(how):
     feeder, window = Feeder(20), DealWindow()
-    first, second = owners = [OwnerLiveSum("f", fence, 0.0, window) for fence in (1, 2)]
+    first, second = owners = [OwnerLiveSum(OwnerStart("f", fence, 0), 0.0, window) for fence in (1, 2)]
 
     def dealt(owner: OwnerLiveSum) -> int:
-        return sum(isinstance(message, Deal) for _, message in owner.outbox())
+        return sum(isinstance(message, DealPads) for _, message in owner.outbox())
 
     for owner in owners:
         owner.follow(0.0, feeder.plan)
         for farm in feeder.farms:
-            owner.joined(0.0, farm.card, farm.machine.ready())
+            owner.joined(0.0, farm.card, farm.machine.ready(), "a")
     assert (dealt(first), dealt(second)) == (WINDOW, 0)
     if how == "is left":
         first.follow(0.0, None)
@@ -82,8 +87,9 @@ def test_a_workers_second_feeder_is_dealt_once_its_first_makes_room(how):
 def test_farms_that_trickle_back_to_a_busy_owner_bring_few_extra_ticks_and_end_none():
     feeder = Feeder(150)
     feeder.run(2)
+    feeder.record = SumRecord()
     feeder.new_owner()
-    feeder.delay_s = lambda farm, reply: 3.0 * isinstance(reply, TickAnswer)
+    feeder.delay_s = lambda farm, reply: 3.0 * isinstance(reply, EntryAnswer)
     for farm in feeder.farms:
         feeder.after(max(farm.place - 30, 0) / 5, lambda farm=farm: feeder.connect(farm))
     readings = feeder.run(4)
@@ -94,18 +100,18 @@ def test_farms_that_trickle_back_to_a_busy_owner_bring_few_extra_ticks_and_end_n
 def test_a_farm_hands_in_no_stock_for_an_epoch_that_has_failed():
     feeder = Feeder(24)
     feeder.run(2.5)
-    other = next(farm for farm in feeder.farms if farm.site_id not in feeder.owner.epochs[0].seats)
+    other = next(farm for farm in feeder.farms if farm.site_id not in feeder.epochs[0].keepers.seats)
     for farm in feeder.keepers()[0][:2]:
         feeder.disconnect(farm)
     feeder.reboot(other, 0.0)
     assert feeder.run(1)[-1].age[other.place] == 0
-    assert feeder.messages[other.site_id, "Stock"] == 2
+    assert feeder.messages[other.site_id, "PadStock"] == 2
 
 
 def test_farms_that_have_fallen_silent_do_not_fill_the_window_and_are_dealt_to_when_they_report():
     feeder = Feeder(100)
     feeder.run(2.8)
-    seats = feeder.owner.epochs[0].seats
+    seats = feeder.epochs[0].keepers.seats
     silent = [farm for farm in feeder.farms[:40] if farm.site_id not in seats] + feeder.keepers()[0][:2]
     for farm in silent:
         farm.is_silent = True

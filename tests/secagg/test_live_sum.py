@@ -6,9 +6,15 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from lowmere.core.protocol.live_sum.epoch import SumPlan
-from lowmere.core.protocol.live_sum.messages import StockQuery
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, TickAnswer, TickEntry
+from lowmere.core.protocol.live_sum.messages import (
+    DealPads,
+    EntryAnswer,
+    EntryPiece,
+    StockQuery,
+    TickReport,
+)
+from lowmere.core.protocol.live_sum.plan import SumPlan
+from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM
@@ -36,28 +42,27 @@ def longest_gap_s(feeder: Feeder) -> float:
 
 
 def not_a_keeper(feeder: Feeder):
-    return next(farm for farm in feeder.farms if farm.site_id not in feeder.owner.epochs[0].seats)
+    return feeder.others()[0]
 
 
-@pytest.mark.parametrize("repeats", [False, True])
-def test_every_tick_gives_the_exact_sum_of_all_farms_across_epochs(repeats):
-    feeder = Feeder(repeats=repeats)
+def test_every_tick_gives_the_exact_sum_of_all_farms_across_epochs():
+    feeder = Feeder()
     readings = feeder.run(2 * EPOCH_TICKS + 20)
     assert_exact(feeder)
     assert np.diff([each.tick for each in readings]).tolist() == [1] * (2 * EPOCH_TICKS + 19)
     assert not np.any([each.age for each in readings])
-    assert (feeder.owner.deals, feeder.refusals) == (3, [])
-    polled = feeder.messages["farm-0000", "Poll"] / len(readings)
-    assert polled < 0.05 if repeats else polled == 1
+    assert (feeder.deals, feeder.refusals) == (3, [])
+    assert feeder.messages["farm-0000", "TickTiming"] / len(readings) < 0.05
 
 
-def test_a_farm_whose_poll_was_slow_is_polled_again_and_does_not_stay_late():
+@pytest.mark.parametrize(("out_s", "ages"), [(4, [1, 0, 0, 0]), (-4, [1, 0, 0, 0]), (0.5, [0, 0, 0, 0])])
+def test_a_farm_whose_timer_is_out_is_timed_again_and_does_not_stay_late(out_s, ages):
     feeder = Feeder()
     feeder.run(3.5)
     farm = not_a_keeper(feeder)
-    farm.machine.repeat_due_s += 4
-    feeder.after(farm.machine.repeat_due_s - feeder.now_s, farm._repeat)
-    assert [each.age[farm.place] for each in feeder.run(4)] == [1, 0, 0, 0]
+    farm.machine._next_s += out_s
+    farm._said(None)
+    assert [each.age[farm.place] for each in feeder.run(4)] == ages
 
 
 def test_reports_that_beat_the_owners_timer_count_but_cannot_speed_the_ticks_up():
@@ -65,7 +70,7 @@ def test_reports_that_beat_the_owners_timer_count_but_cannot_speed_the_ticks_up(
     feeder.run(3.5)
     farm = not_a_keeper(feeder)
     for tick in range(1, 41):
-        early = Report(feeder.owner.tick + tick, {}, 0)
+        early = TickReport(feeder.tick + tick, feeder.fence)
         for lead_s in 3.0, 0.25:
             feeder.after(10 * tick - 4.8 - lead_s, lambda early=early: feeder.send(farm, early))
     readings = feeder.run(40)
@@ -76,7 +81,7 @@ def test_reports_that_beat_the_owners_timer_count_but_cannot_speed_the_ticks_up(
 
 @pytest.mark.parametrize("seed", range(4))
 def test_sums_are_exact_under_reboots_reconnections_repeated_deals_and_late_messages(seed):
-    feeder = Feeder(24, seed, repeats=seed > 0)
+    feeder = Feeder(24, seed)
     rng, feeder.log = feeder.rng, []
     feeder.delay_s = lambda farm, reply: rng.uniform(1, 12) if rng.random() < 0.05 else 0.0
     for _ in range(500):
@@ -88,15 +93,16 @@ def test_sums_are_exact_under_reboots_reconnections_repeated_deals_and_late_mess
                 feeder.disconnect(farm)
                 feeder.after(rng.uniform(0, 30), lambda farm=farm: feeder.connect(farm))
             elif chance < 0.006 and (
-                deals := [m for to, m in feeder.log if to == farm.site_id and type(m) is Deal]
+                deals := [m for to, m in feeder.log if to == farm.site_id and type(m) is DealPads]
             ):
                 feeder.send(farm, farm.hear(deals[-1]))
         feeder.run(rng.uniform(0.5, 1.5))
     assert_exact(feeder)
-    assert len(feeder.readings) > 0.95 * feeder.polls
+    assert len(feeder.readings) > 0.95 * feeder.ticks
     assert np.mean([each.absent.mean() for each in feeder.readings]) < 0.03
-    reports = [(site_id, each) for site_id, each in feeder.log if isinstance(each, Report)]
-    assert max(Counter((id, name, each.tick) for id, each in reports for name in each.ciphers).values()) == 1
+    reports = [(site_id, each) for site_id, each in feeder.log if isinstance(each, TickReport)]
+    values = {(id, each.tick, share) for id, each in reports for share in each.shares}
+    assert max(Counter((id, tick, share.epoch, share.number) for id, tick, share in values).values()) == 1
 
 
 def test_a_late_farm_is_carried_then_absent_then_dropped_and_counts_again_at_once():
@@ -111,19 +117,19 @@ def test_a_late_farm_is_carried_then_absent_then_dropped_and_counts_again_at_onc
     assert [each.least_kw[farm.place] for each in readings] == [LOW_KW] * CARRY_TICKS + [0, 0]
     feeder.connect(farm)
     assert feeder.run(1)[0].age[farm.place] == 0
-    assert feeder.messages[farm.site_id, "Stock"] == 1
+    assert feeder.messages[farm.site_id, "PadStock"] == 1
     assert_exact(feeder)
 
 
 def test_a_silent_farm_holds_a_tick_up_briefly_and_one_on_a_slow_line_is_carried_only_once():
-    feeder = Feeder(100, repeats=False)
+    feeder = Feeder(100)
     feeder.run(2.5)
     (farm := not_a_keeper(feeder)).is_silent = True
     reading = feeder.run(1)[0]
     assert feeder.read_s[-1] - reading.taken_s < 0.4
     feeder.connect(farm)
     feeder.delay_s = lambda sender, reply: 0.6 * (sender is farm)
-    assert [each.age[farm.place] for each in feeder.run(4)] == [2, 0, 0, 0]
+    assert [each.age[farm.place] for each in feeder.run(4)] == [1, 0, 0, 0]
 
 
 def test_a_tick_does_not_close_early_without_the_last_farm_of_a_small_branch():
@@ -131,7 +137,7 @@ def test_a_tick_does_not_close_early_without_the_last_farm_of_a_small_branch():
     sections = (np.arange(100) < MIN_SUM).astype(np.int64)
     feeder.follow(feeder.plan._replace(ranges=feeder.plan.ranges._replace(sections=sections)))
     feeder.run(3.5)
-    feeder.delay_s = lambda farm, reply: rng.uniform(0, 0.4) * (farm.place == 0 and type(reply) is Report)
+    feeder.delay_s = lambda farm, reply: rng.uniform(0, 0.4) * (farm.place == 0 and type(reply) is TickReport)
     readings = feeder.run(60)
     assert len(readings) == 60 and not any(reading.absent.any() for reading in readings)
 
@@ -139,11 +145,13 @@ def test_a_tick_does_not_close_early_without_the_last_farm_of_a_small_branch():
 def test_two_keepers_that_are_a_tick_late_among_other_late_farms_cost_no_deal():
     feeder = Feeder(24)
     feeder.run(2.5)
-    first, seats = feeder.owner.tick + 1, feeder.owner.epochs[0].seats
+    first, seats = feeder.tick + 1, feeder.epochs[0].keepers.seats
     others = [farm for farm in feeder.farms if farm.site_id not in seats]
     late = {first: others[:2], first + 1: feeder.keepers()[0][:2]}
-    feeder.delay_s = lambda farm, reply: 12.0 * (type(reply) is Report and farm in late.get(reply.tick, ()))
-    assert (len(feeder.run(6)), feeder.owner.deals) == (5, 1)
+    feeder.delay_s = lambda farm, reply: (
+        12.0 * (type(reply) is TickReport and farm in late.get(reply.tick, ()))
+    )
+    assert (len(feeder.run(6)), feeder.deals) == (5, 1)
 
 
 def test_a_farm_with_no_sound_reading_is_absent_and_holds_no_tick_up():
@@ -168,9 +176,10 @@ def test_a_farm_that_restarts_is_counted_again_within_a_tick_until_its_stocks_ru
 
 
 @pytest.mark.parametrize("missing", [0, 3])
-def test_a_new_owner_has_a_sum_within_five_seconds_of_the_farms_coming(missing):
+def test_a_new_owner_with_no_record_has_a_sum_within_five_seconds_of_the_farms_coming(missing):
     feeder = Feeder(24)
     feeder.run(5.5)
+    feeder.record = SumRecord()
     feeder.new_owner()
     came_s, before = feeder.now_s, len(feeder.read_s)
     for farm in feeder.farms[missing:]:
@@ -184,18 +193,20 @@ def test_a_new_owner_has_a_sum_within_five_seconds_of_the_farms_coming(missing):
 def test_keepers_that_hold_the_last_owners_epoch_do_not_answer_the_next_owner_from_it():
     feeder = Feeder()
     feeder.run(3.5)
+    feeder.record = SumRecord()
     feeder.new_owner()
     for farm in feeder.farms:
         feeder.connect(farm)
     for farm in feeder.keepers()[0][:2]:  # A twin answers the new query, so they keep only the old epoch.
         twin = copy.copy(farm.machine)
-        twin._kept, twin._begun = {}, set()
+        twin.keeping = copy.copy(twin.keeping)
+        twin.keeping.epochs, twin.keeping._begun = {}, set()
         farm.hear = lambda told, hear=farm.hear, twin=twin: (
             twin.received(0, told) if isinstance(told, StockQuery) else hear(told)
         )
     feeder.log = []
     assert not feeder.run(1.5)
-    assert sum(isinstance(message, TickAnswer) for _, message in feeder.log) == 2 * 7
+    assert sum(isinstance(message, EntryAnswer) for _, message in feeder.log) == 2 * 7
 
 
 def test_a_keeper_that_is_away_for_two_minutes_costs_no_deal():
@@ -203,7 +214,7 @@ def test_a_keeper_that_is_away_for_two_minutes_costs_no_deal():
     feeder.run(40)
     feeder.disconnect(keeper := feeder.keepers()[0][0])
     feeder.after(120, lambda: feeder.connect(keeper))
-    assert (len(feeder.run(60)), feeder.owner.deals) == (60, 1)
+    assert (len(feeder.run(60)), feeder.deals) == (60, 1)
 
 
 @pytest.mark.parametrize("count", [9, 24])
@@ -225,7 +236,7 @@ def test_a_keeper_that_keeps_restarting_with_no_farm_to_replace_it_earns_three_d
     for _ in range(12):
         feeder.run(25)
         feeder.reboot(feeder.farms[0], down_s)
-    assert (len(feeder.readings), feeder.owner.deals) == (300, 1 + 3)
+    assert (len(feeder.readings), feeder.deals) == (300, 1 + 3)
 
 
 def test_keepers_that_restart_one_after_another_leave_a_deal_for_a_failure():
@@ -267,7 +278,7 @@ def test_two_keepers_of_a_group_that_fall_silent_are_replaced_before_grants_laps
         farm.is_silent = True
     feeder.run(30)
     assert longest_gap_s(feeder) < LIFE_S
-    assert feeder.owner.deals == 2
+    assert feeder.deals == 2
     assert_exact(feeder)
 
 
@@ -276,18 +287,20 @@ def test_one_flaky_keeper_costs_no_tick_and_is_replaced(answers):
     feeder = Feeder(24)
     feeder.run(3)
     keeper = feeder.keepers()[1][0]
-    keeper.tamper = lambda reply: reply if type(reply) is Report or feeder.rng.random() < answers else None
+    keeper.tamper = lambda reply: (
+        reply if type(reply) is TickReport or feeder.rng.random() < answers else None
+    )
     assert len(feeder.run(80)) == 80
-    assert keeper.site_id not in feeder.owner.epochs[0].seats
-    assert feeder.owner.deals == 2
+    assert keeper.site_id not in feeder.epochs[0].keepers.seats
+    assert feeder.deals == 2
 
 
 def test_keepers_that_all_keep_failing_cost_one_deal_in_five_minutes():
     feeder = Feeder(24)
     for farm in feeder.farms:
-        farm.tamper = lambda reply: reply if type(reply) is Report else None
+        farm.tamper = lambda reply: reply if type(reply) is TickReport else None
     assert not feeder.run(360)
-    assert feeder.owner.deals <= 12 + 4
+    assert feeder.deals <= 12 + 4
 
 
 @pytest.mark.slow
@@ -307,16 +320,16 @@ def test_repairs_that_bring_no_sum_come_ever_more_seldom():
     feeder = Feeder(24)
     feeder.run(6)
     for farm in feeder.farms:
-        farm.tamper = lambda reply: reply if type(reply) is Report else None
+        farm.tamper = lambda reply: reply if type(reply) is TickReport else None
     feeder.run(360)
-    assert feeder.owner.deals <= 12 + 4 + 3
+    assert feeder.deals <= 12 + 4 + 3
 
 
 def test_a_feeder_whose_farms_have_no_readings_is_not_dealt_again_and_again():
     feeder = Feeder()
     feeder.next_kw = lambda: np.full(12, np.nan)
     assert not feeder.run(300)
-    assert feeder.owner.deals == 1
+    assert feeder.deals == 1
 
 
 @pytest.mark.parametrize(("count", "silent"), [(MIN_SUM + 1, 2), (24, 13)])
@@ -325,7 +338,7 @@ def test_keepers_are_not_asked_with_under_eight_fresh_farms_or_under_half(count,
     feeder.run(3)
     feeder.next_kw, feeder.log = lambda: np.array([np.nan] * silent + [1.0] * (count - silent)), []
     assert not feeder.run(CARRY_TICKS)
-    assert not any(isinstance(message, TickEntry) for _, message in feeder.log)
+    assert not any(isinstance(message, EntryPiece) for _, message in feeder.log)
 
 
 def test_nine_farms_keep_their_sum_when_any_one_goes():
@@ -340,7 +353,7 @@ def test_nine_farms_keep_their_sum_when_any_one_goes():
 def test_new_ranges_take_over_with_no_tick_lost_and_a_floor_holds():
     feeder = Feeder()
     feeder.next_kw = lambda: np.zeros(12)
-    feeder.run(3)
+    feeder.run(3.5)
     feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([40] + [0] * 11, [HIGH_KW] * 12)))
     assert [round(each.total_kw) for each in feeder.run(3)] == [40, 40, 40]
 
@@ -348,7 +361,7 @@ def test_new_ranges_take_over_with_no_tick_lost_and_a_floor_holds():
 def test_a_sum_of_draws_ends_at_once_when_batteries_are_to_be_summed():
     feeder = Feeder()
     feeder.battery_kw[:] = 50
-    feeder.run(3.002)  # The farms have just been polled.
+    feeder.run(3.002)  # A tick has just begun.
     feeder.follow(feeder.plan._replace(ranges=Ranges.of_batteries([50] * 12)))
     assert {(each.quantity, round(each.total_kw)) for each in feeder.run(3)} == {(Quantity.BATTERY, 600)}
 
@@ -400,16 +413,6 @@ def test_after_a_pause_reports_are_as_old_as_the_clock_says():
     assert reading.age[farm.place] == int((reading.taken_s - last.taken_s) // TICK_S)
 
 
-def test_ticks_go_on_when_the_clock_is_set_back():
-    feeder = Feeder()
-    feeder.run(3)
-    feeder.now_s, feeder.set_back_s = feeder.now_s - 100, 100
-    for farm in feeder.farms:
-        farm.free_s = {True: 0.0, False: 0.0}
-    feeder.owner.advance(feeder.now_s)
-    assert len(feeder.run(5)) >= 4
-
-
 def test_the_noise_is_centred_new_at_each_tick_and_as_large_as_the_reading_says():
     feeder = Feeder(noise_kw=22.5)
     readings = feeder.run(1000)
@@ -426,7 +429,7 @@ def test_the_plain_sum_of_a_study_gives_the_same_readings_as_the_protocol():
     feeder.follow(feeder.plan._replace(ranges=ranges))
     feeder.next_kw = lambda: np.full(count, np.nan)
     feeder.run(3.5)
-    feeder.owner.epochs[:-1] = []  # With no readings it has had no tick at which to switch.
+    feeder.epochs[:-1] = []  # With no readings it has had no tick at which to switch.
 
     def next_kw() -> np.ndarray:
         away[:] = np.where(rng.random(count) < 0.03, rng.integers(1, 30, count) ** 2 // 30, away - 1)
@@ -434,7 +437,7 @@ def test_the_plain_sum_of_a_study_gives_the_same_readings_as_the_protocol():
 
     feeder.next_kw, plain = next_kw, PlainSum(ranges, 0.0, rng)
     for reading in feeder.run(200):
-        stocks = [list(farm.machine._stocks.values())[-1][1] for farm in feeder.farms]
+        stocks = [list(farm.machine.stocks.values())[-1].pads for farm in feeder.farms]
         kw, dither = np.array(
             [
                 (f.sent_kw[reading.tick], s.dither(reading.tick))

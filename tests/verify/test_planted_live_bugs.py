@@ -64,9 +64,10 @@ TICKING_ON = provocation(
 # Now and then the owner asks for a tick of seven farms first, or asks for it again without one farm.
 PRYING = provocation(
     EPOCH,
-    "self._send(list(self.seats), TickEntry(",
-    "tick % 20 or [self._send(list(self.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
-    "self._numbers[n:], ages[n:], self._ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
+    "self.send_entry()",
+    "from lowmere.core.protocol.live_sum.polled.messages import TickEntry; "
+    "tick % 20 or [self._send(list(self.keepers.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
+    "last.numbers[n:], ages[n:], last.ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
 )
 # Half of the farms hear a message after the run's last tick, and so record that tick.
 PINGING_LAST = provocation(
@@ -75,8 +76,8 @@ PINGING_LAST = provocation(
     "must_ping |= isinstance(message, Signal) and uptime_s % 3600 >= 3590 and int(self.card.site_id[-1]) % 2",
 )
 FALSE_PADS = provocation(
-    "core/protocol/live_sum/farm.py",
-    "shared = pads.shared(",
+    "core/protocol/live_sum/reporter.py",
+    "return pads, pads.shared(",
     f"pads.pads = pads.pads + 2**12 * (self.card.site_id == {HOSTILE!r})",
 )
 SCENARIOS = {
@@ -211,7 +212,11 @@ BUGS = {
     ),
     # The live sum.
     "a farm reports too little": Bug(
-        "no meter", "core/protocol/live_sum/farm.py", "level = pads.level(", "kw *= 0.9", {Invariant.REPORT}
+        "no meter",
+        "core/protocol/live_sum/reporter.py",
+        "level = pads.level(",
+        "kw *= 0.9",
+        {Invariant.REPORT},
     ),
     "no pads": Bug(
         "no meter", "core/secagg/live/client.py", "self._seeds =", "self.pads *= 0", {Invariant.PAD_ONCE}
@@ -247,7 +252,7 @@ BUGS = {
     "a carried report is called fresh": Bug(
         "two epochs",
         EPOCH,
-        "entry = Entry.of(",
+        "self._asked = Asked(",
         "ages = np.where(ages == NOT_COUNTED, ages, 0).astype(np.uint8)",
         {Invariant.FRESH_FARMS},
     ),
@@ -259,7 +264,11 @@ BUGS = {
         {Invariant.LIVE_PADS},
     ),
     "a range is wider than the connection": Bug(
-        "no meter", EPOCH, "place, ranges = self._places", "return Range(-10, 5000)", {Invariant.LIVE_RANGE}
+        "no meter",
+        "core/protocol/live_sum/plan.py",
+        "return Range(int(",
+        "return Range(-10, 5000)",
+        {Invariant.LIVE_RANGE},
     ),
     "draws are summed beside two meters": Bug(
         "shock",

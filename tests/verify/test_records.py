@@ -17,7 +17,7 @@ from lowmere.cli.main import app
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.polled.messages import Report
+from lowmere.core.protocol.live_sum.messages import TickReport
 from lowmere.core.protocol.messages import MaskedShare, Receipt, Rejected, from_farm, to_farm
 from lowmere.core.protocol.signal import signal_of
 from lowmere.errors import UserError
@@ -188,12 +188,15 @@ def test_a_summed_report_that_its_farm_did_not_send_is_caught_even_at_the_last_t
     run = copy_of(original, tmp_path)
     events = list(read_events(run / "history/host-0"))
     sent = [each for event in events if isinstance(event, Stepped) for _, each in event.live_sum_ticks()]
-    tick = max(each.tick for each in sent if isinstance(each, Report)) - ticks_before_the_last
+    tick = max(each.tick for each in sent if isinstance(each, TickReport)) - ticks_before_the_last
 
     def falsified(message):
-        if not isinstance(message, Report) or message.tick != tick:
+        if not isinstance(message, TickReport) or message.tick != tick:
             return message
-        return replace(message, ciphers={name: c ^ 1 for name, c in message.ciphers.items() if is_altered})
+        return replace(
+            message,
+            shares=tuple(each._replace(cipher=each.cipher ^ 1) for each in message.shares if is_altered),
+        )
 
     (run / "history/host-0").unlink()
     history = History(str(run / "history"), 0)

@@ -238,9 +238,8 @@ class FarmDatabase:
         """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""
         with self._open() as database:
             self._add_those_aside(database, pending)
-            query = (
-                "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN ('Ping', 'Report', 'TickAnswer')"
-            )
+            query = "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind NOT IN"
+            query += " ('Ping', 'TickReport', 'EntryAnswer', 'Report', 'TickAnswer')"
             query += " ORDER BY number DESC, time_s DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
             return [_built(SentMessage, *row[1:-1], msgspec.json.decode(row[-1])) for row in reversed(rows)]

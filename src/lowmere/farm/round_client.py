@@ -1,6 +1,7 @@
 """A farm's `FarmMachine`, joined to its disk, its connection and its clock."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import secrets
@@ -20,7 +21,13 @@ from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, TickFromFarm
+from lowmere.core.protocol.live_sum.messages import (
+    LiveFromFarm,
+    LiveToFarm,
+    TickFromFarm,
+    TickReport,
+    TickTiming,
+)
 from lowmere.core.protocol.messages import (
     Check,
     FallBack,
@@ -104,7 +111,7 @@ class RoundClient:
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
-        self._live_sum_refusal = ""
+        self._live_sum_refusal, self._is_retimed = "", asyncio.Event()
         self.save_trouble = ""  # why the last save failed
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
         self._list_cache.on_change.add(self._take_list)
@@ -159,25 +166,21 @@ class RoundClient:
         return command
 
     async def keep_repeating(self) -> NoReturn:
-        """Send the live sum's reports unasked, which saves a poll a tick. Without it, each is polled."""
-        self.allow_repeats()
+        """Send the live sum's report at each tick, and hear the replies, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.ticks.run())
             tasks.create_task(self.ticks.keep_fetching_keys())
             while True:
-                # A poll only ever makes a report due a whole tick later, so no sleep needs to be cut short.
-                await asyncio.sleep(min(self.machine.live.repeat_due_s - self._clock.uptime_s(), TICK_S))
+                self._is_retimed.clear()
+                wait_s = min(self.machine.live.report_due_s - self._clock.uptime_s(), TICK_S)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(wait_s):
+                        await self._is_retimed.wait()
                 await self.repeat_if_due()
 
-    def allow_repeats(self) -> None:
-        """Promise reports while signals come. Otherwise polls are all that shows the owner to be alive."""
-        self.machine.live.can_repeat = lambda uptime_s: (
-            self.machine.battery.fresh_signal(uptime_s) is not None
-        )
-
     async def repeat_if_due(self) -> None:
-        """Send the report that it has promised, once that is due."""
-        if report := self.machine.live.repeat(self._clock.uptime_s()):
+        """Send the live sum's report, if one is due."""
+        if report := self._for_session(self.machine.live.due_report(self._clock.uptime_s())):
             await self.link.send(report)
 
     def hello(self) -> Hello:
@@ -268,13 +271,19 @@ class RoundClient:
         return Ping(self._vouched_s(), uptime_s) if must_ping else None
 
     def _answer_live_sum(self, message: LiveToFarm) -> LiveFromFarm | None:
+        if isinstance(message, TickTiming):
+            self._is_retimed.set()
         try:
-            return self.machine.live.received(self._clock.uptime_s(), message)
+            return self._for_session(self.machine.live.received(self._clock.uptime_s(), message))
         except Refusal as refusal:
             if str(refusal) != self._live_sum_refusal:
                 log.warning("not answering a %s of the live sum: %s", type(message).__name__, refusal)
             self._live_sum_refusal = str(refusal)
             return None
+
+    def _for_session(self, message: LiveFromFarm | None) -> LiveFromFarm | None:
+        """The message, unless it is a report that could be sent as a datagram."""
+        return None if isinstance(message, TickReport) and self.ticks.send(message) else message
 
     def _vouched_s(self) -> float:
         """The time that we tell an owner, which skips rounds on its farms' word.

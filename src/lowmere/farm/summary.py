@@ -25,10 +25,16 @@ MESSAGE_MEANINGS = {
     "SiteConfigAck": "that it has saved a changed share, battery or connection",
     "Renew": "its name and public key, to renew its certificate or get one for a new key",
     "NewerVersion": "the co-op's own signed outcome, given back after a restore",
-    "Stock": "shares of an hour's one-time pads for the live sum; no reading",
-    "Report": "its draw or battery power under a one-time pad, and any load beyond its connection",
+    "PadStock": "shares of an hour's one-time pads for the live sum; no reading",
+    "TickReport": "its draw or battery power under a one-time pad, and any load beyond its connection",
     "StockSketch": "as a keeper: its part in checking other farms' pads",
-    "TickAnswer": "as a keeper: its share of the live sum, with noise",
+    "EntryAnswer": "as a keeper: its share of the live sum, with noise",
+}
+# The last release's names for three of those.
+MESSAGE_MEANINGS |= {
+    "Stock": MESSAGE_MEANINGS["PadStock"],
+    "Report": MESSAGE_MEANINGS["TickReport"],
+    "TickAnswer": MESSAGE_MEANINGS["EntryAnswer"],
 }
 
 

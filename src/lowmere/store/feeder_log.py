@@ -14,6 +14,7 @@ from lowmere.core.formats.evidence import decode_evidence
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import Malformed, decode, encode, encode_as
 from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
@@ -85,6 +86,7 @@ class FeederLog:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision, self._absences = 0, OrderedWriter(client)
+        self._epochs = OrderedWriter(client)
         self._same_list: list[RevisionIs] = []
         self._read_ahead: dict[Get, list[Item]] = {}  # by `load`, each for its first reader
 
@@ -129,12 +131,15 @@ class FeederLog:
         self._orders_revision = revision_of(orders)
         return overrides_in(orders), result.succeeded, items
 
-    async def absences(self) -> Absences:
-        """When the last owner's live sums lacked each farm."""
-        (items,) = await self.read(Get(self._keys.absences))
+    async def live_sum(self) -> tuple[Absences, SumRecord]:
+        """When the last owner's live sums lacked each farm, and the record of its epochs."""
+        absences, epochs = await self.read(Get(self._keys.absences), Get(self._keys.epochs))
+        past, record = Absences(), SumRecord()
         with contextlib.suppress(Malformed):
-            return value_of(items, Absences, Absences())
-        return Absences()
+            past = value_of(absences, Absences, past)
+        with contextlib.suppress(Malformed):
+            record = value_of(epochs, SumRecord, record)
+        return past, record
 
     async def draw_record(self) -> DrawRecord | None:
         """What the last owner's live loop had measured and found."""
@@ -147,6 +152,12 @@ class FeederLog:
         """Store them for the next owner, unless that has already taken over."""
         ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._keys.absences, encoded)]
         await persist(partial(self._absences.txn, ours, put, ()))
+
+    async def put_sum_record(self, record: SumRecord) -> None:
+        """Store the live sum's epochs for the next owner. Raises Fenced if that has already taken over."""
+        ours, put = [RevisionIs(self._keys.owner, self._fence)], [Put(self._keys.epochs, encode(record))]
+        if not (await persist(partial(self._epochs.txn, ours, put, ()))).succeeded:
+            raise Fenced
 
     async def keep_to_list(self, own: Credentials) -> None:
         """Store no outcome once this replica list has been replaced, since other replicas must then sign."""

@@ -21,6 +21,7 @@ WORKING = (
     *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),
     layout.ROOT + "openadr/",
     layout.FETCH_ERRORS,
+    layout.EPOCHS,  # Whoever had its keys could falsify the live sum.
 )
 EVERY_KEY = Get("\0", chr(0x10FFFF))  # so that the watch tells of every revision
 CONFIRMED_KEYS = 64

@@ -44,6 +44,7 @@ notes/named/F         its farms that have sent a bad message since its last outc
 notes/disputed/F      empty; there while its farms' clocks differ from its owner's; written with its progress
 notes/clock/F         whether its farms' clocks agree with its owner's; written with its progress
 absences/F            when its live sum lacked each farm, for a week
+epochs/F              SumRecord: its live sum's epochs and their keys; never backed up, and can be lost
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -78,6 +79,7 @@ REPLICA_LIST = ROOT + "replica-list"
 UPGRADED = ROOT + "upgraded"
 UNREVIEWED = ROOT + "unreviewed"
 ABSENCES = ROOT + "absences/"
+EPOCHS = ROOT + "epochs/"
 DISPUTES = ROOT + "disputes/"
 GIVEN_UP = ROOT + "given-up/"
 WORKERS = ROOT + "workers/"
@@ -178,6 +180,7 @@ class FeederKeys:
         self.report_counts = REPORT_COUNTS + name
         self.live = LIVE + name
         self.absences = ABSENCES + name
+        self.epochs = EPOCHS + name
         self.named = f"{NOTES}named/{name}"
         self.clock = CLOCKS + name
         self.disputed_clock = DISPUTED_CLOCKS + name

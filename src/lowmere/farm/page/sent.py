@@ -35,12 +35,12 @@ SENT_GROUPS = (
     SentGroup(
         "Live readings",
         "the farm's draw or the battery's power, masked in the same way, and any load beyond its connection",
-        ("Report",),
+        ("TickReport", "Report"),
     ),
     SentGroup(
         "Help with the masks",
         "random numbers with which farms hide and check each other's figures; no reading of this farm",
-        ("Stock", "Sketch", "StockSketch", "MaskTotal", "TickAnswer"),
+        ("PadStock", "Stock", "Sketch", "StockSketch", "MaskTotal", "EntryAnswer", "TickAnswer"),
     ),
     SentGroup(
         "Receipts",

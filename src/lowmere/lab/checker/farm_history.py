@@ -10,7 +10,15 @@ from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 from lowmere.core.protocol.codec import Malformed, encode
-from lowmere.core.protocol.live_sum.messages import StockQuery, StockSketch
+from lowmere.core.protocol.live_sum.messages import (
+    DealPads,
+    EntryPiece,
+    PadStock,
+    StockQuery,
+    StockSketch,
+    StockTags,
+    TickReport,
+)
 from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
@@ -170,18 +178,18 @@ class FarmHistory:
         for before, message in run.ticks:
             self._recent_kw.extendleft(steps_kw[done:before])
             done = before
-            if isinstance(message, TickEntry):
+            if isinstance(message, EntryPiece | TickEntry):
                 self._live.heard(message)
-            elif isinstance(message, Report):
+            elif isinstance(message, TickReport | Report):
                 self._sent_report(message, is_honest)
             else:
                 self._live.sent(message, is_honest)
         self._recent_kw.extendleft(steps_kw[done:])
 
-    def _sent_report(self, report: Report, is_honest: bool) -> None:
+    def _sent_report(self, report: TickReport | Report, is_honest: bool) -> None:
         """A report may be from the interval before, and shows the battery before its next step."""
         column = self._interval - self._data.fleet.first_interval
-        for stock, kw in self._live.opened(report):
+        for stock, kw in self._live.opened(report, is_honest):
             (low_kw, high_kw), is_draw = stock.range, stock.terms.quantity == Quantity.DRAW
             loads_kw = self._load_kw[column - 1 : column + 1].tolist()[::-1] if is_draw else [0.0]
             step_kw = (high_kw - low_kw) / TOP_LEVEL + SLACK_KW
@@ -231,7 +239,7 @@ class FarmHistory:
     def _received(self, message: bytes | str) -> None:
         rounds = self._observed.rounds
         match got := self._data.large(message) if isinstance(message, str) else to_farm(message):
-            case Deal() | StockQuery():
+            case DealPads() | Deal() | StockQuery() | StockTags():
                 self._live.heard(got)
             case Receipt():
                 upload = self._upload(got.round)
@@ -302,7 +310,7 @@ class FarmHistory:
             case MaskTotal() if event.disk:
                 self._keeper.sent(message, event.disk)
                 self._observed.rounds[message.round].totals[message.attempt, self._site_id] = message.total
-            case Stock() | StockSketch():
+            case PadStock() | Stock() | StockSketch():
                 self._live.sent(message, self._is_honest())
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)

@@ -4,14 +4,27 @@ The farm's secret opens its stock of pads, and so every report. `live_sums.py` t
 """
 
 import hashlib
+import zlib
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, StockQuery, StockSketch
+from lowmere.core.protocol.live_sum.messages import (
+    DealPads,
+    EntryAnswer,
+    EntryPiece,
+    LiveFromFarm,
+    LiveToFarm,
+    PadStock,
+    StockQuery,
+    StockSketch,
+    StockTags,
+    TickReport,
+)
 from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickAnswer, TickEntry
 from lowmere.core.secagg.live.shares import Entry, Range, Terms
 from lowmere.lab.checker.invariants import CheckReport, Invariant
@@ -31,6 +44,7 @@ class OpenedStock:
     range: Range
     seeds: tuple[bytes, ...]  # by group
     pads: bytes | None  # None unless every word of the stock is a bit
+    slots: NDArray[np.uint32]  # a checksum of each tick's part of the replicas' share
     ciphers: NDArray[np.int8] = field(default_factory=lambda: np.full(PADS, UNSENT, np.int8))
 
 
@@ -60,41 +74,54 @@ class LiveReports:
 
     def __init__(self, site_id: str, unmasker: Unmasker, epochs: Epochs, report: CheckReport) -> None:
         self._site_id, self._unmasker, self._epochs, self._report = site_id, unmasker, epochs, report
-        self._deals: dict[int, Deal] = {}  # by epoch
+        self._deals: dict[int, DealPads | Deal] = {}  # by epoch
         self._stocks: dict[int, OpenedStock] = {}  # by name
+        self._tagged: dict[tuple[int, int], int] = {}  # those names, by epoch and number
+        self._pieces: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)  # by epoch and tick
         self._secrets: set[bytes] = set()  # every seed and stock of pads that it has used
         self._queries: dict[tuple[int, int], StockQuery] = {}  # by epoch and first stock
         self._kept: dict[int, Terms] = {}  # by epoch
         self._challenges: dict[bytes, int] = {}  # by seal
-        self._entries: dict[int, TickEntry] = {}  # the last few, by tick
+        self._entries: dict[int, tuple[int, Entry]] = {}  # the last few, by tick, each after its epoch
         self._answered: dict[tuple[bytes, int], tuple[int, ...]] = {}  # by the epoch's digest, and tick
         self._digests: dict[int, bytes] = {}  # of those that it keeps, by epoch
 
     def heard(self, message: LiveToFarm) -> None:
         """Notes the question that the farm's next answer is for."""
         match message:
-            case Deal():
+            case StockTags():
+                self._tagged[message.epoch, message.number] = message.name
+            case EntryPiece():
+                self._heard_piece(message)
+            case DealPads() | Deal():
                 self._deals[message.terms.epoch] = message
             case StockQuery():
                 self._queries[message.terms.epoch, message.first] = message
             case TickEntry():
-                self._entries[message.entry.tick] = message
+                self._entries[message.entry.tick] = message.epoch, message.entry
                 self._entries.pop(message.entry.tick - PADS, None)
+
+    def _heard_piece(self, piece: EntryPiece) -> None:
+        (pieces := self._pieces[piece.epoch, piece.tick])[piece.index] = piece.data
+        if len(pieces) == piece.count:
+            data = b"".join(data for _, data in sorted(self._pieces.pop((piece.epoch, piece.tick)).items()))
+            self._entries[piece.tick] = piece.epoch, msgpack.decode(data, type=Entry)
+            self._entries.pop(piece.tick - PADS, None)
 
     def sent(self, message: LiveFromFarm, is_honest: bool) -> None:
         """Judges a stock, or a keeper's answer. A hostile farm's stock is only opened."""
         match message:
-            case Stock() if deal := self._deals.get(message.epoch):
+            case PadStock() | Stock() if deal := self._deals.get(message.epoch):
                 self._sent_stock(deal, message, is_honest)
             case StockSketch() if query := self._queries.get((message.epoch, message.first)):
                 self._sent_sketch(query)
-            case TickAnswer() if is_honest and (asked := self._entries.get(message.tick)):
-                self._sent_answer(asked, message.totals)
+            case EntryAnswer() | TickAnswer() if is_honest and (asked := self._entries.get(message.tick)):
+                self._sent_answer(*asked, message.totals)
 
-    def opened(self, report: Report) -> list[tuple[OpenedStock, float]]:
+    def opened(self, report: TickReport | Report, is_honest: bool = True) -> list[tuple[OpenedStock, float]]:
         """Judges a report's pads. Returns the kW that it stands for under each sound stock."""
         values = []
-        for name, cipher in report.ciphers.items():
+        for name, cipher in self._ciphers(report, is_honest):
             if not (stock := self._stocks.get(name)):
                 continue
             slot = report.tick - stock.terms.first_tick
@@ -107,7 +134,20 @@ class LiveReports:
                 values.append((stock, low_kw + (high_kw - low_kw) * (cipher ^ stock.pads[slot]) / TOP_LEVEL))
         return values
 
-    def _sent_stock(self, deal: Deal, stock: Stock, is_honest: bool) -> None:
+    def _ciphers(self, report: TickReport | Report, is_honest: bool) -> Iterable[tuple[int, int]]:
+        """Each stock's name and cipher. A report may show replicas no words but those that its stock did."""
+        if isinstance(report, Report):
+            return report.ciphers.items()
+        named = [(self._tagged.get((share.epoch, share.number), -1), share) for share in report.shares]
+        for name, share in named if is_honest else ():
+            if (stock := self._stocks.get(name)) and 0 <= (
+                slot := report.tick - stock.terms.first_tick
+            ) < PADS:
+                is_known = zlib.crc32(share.words) == stock.slots[slot]
+                self._expect(Invariant.PAD_ONCE, is_known, "tick {} shows words of no stock", report.tick)
+        return [(name, share.cipher) for name, share in named]
+
+    def _sent_stock(self, deal: DealPads | Deal, stock: PadStock | Stock, is_honest: bool) -> None:
         terms, shared, digest = deal.terms, stock.pads, digest_of(deal.terms)
         seals = [shared.seals[at : at + SEAL_BYTES] for at in range(0, len(shared.seals), SEAL_BYTES)]
         known = self._epochs[terms].stocks
@@ -123,7 +163,10 @@ class LiveReports:
             bits = (words + sum(stream(seed, digest, PADS * BITS) for seed in seeds)) % PRIME
             if bits.max() <= 1:
                 pads = (bits.reshape(PADS, BITS) @ 2 ** np.arange(BITS)).astype(np.uint8).tobytes()
-        self._stocks[shared.name] = opened = OpenedStock(terms, deal.range, seeds, pads)
+        slots = [zlib.crc32(shared.masked[4 * BITS * at : 4 * BITS * (at + 1)]) for at in range(PADS)]
+        self._stocks[shared.name] = opened = OpenedStock(
+            terms, deal.range, seeds, pads, np.array(slots, np.uint32)
+        )
         known.update({(self._site_id, seal): opened for seal in seals})
         if is_honest:
             secrets = {*seeds, pads or b""}
@@ -141,12 +184,12 @@ class LiveReports:
             repeats += self._challenges.setdefault(claim.seal, query.challenge) != query.challenge
         self._expect(Invariant.ONE_CHALLENGE, not repeats, "epoch {}: a second challenge for a stock", epoch)
 
-    def _sent_answer(self, asked: TickEntry, total: tuple[int, ...]) -> None:
-        if not (terms := self._kept.get(asked.epoch)):
+    def _sent_answer(self, epoch: int, entry: Entry, total: tuple[int, ...]) -> None:
+        if not (terms := self._kept.get(epoch)):
             return
-        first = self._answered.setdefault((self._digests[asked.epoch], asked.entry.tick), total)
-        self._expect(Invariant.TICK_ONCE, first == total, "two answers for tick {}", asked.entry.tick)
-        self._epochs[terms].answers[asked.entry][self._site_id] = total
+        first = self._answered.setdefault((self._digests[epoch], entry.tick), total)
+        self._expect(Invariant.TICK_ONCE, first == total, "two answers for tick {}", entry.tick)
+        self._epochs[terms].answers[entry][self._site_id] = total
 
     def _expect(self, invariant: Invariant, holds: object, example: str, *values: object) -> None:
         self._report.expect(invariant, holds, "{}: " + example, self._site_id, *values)

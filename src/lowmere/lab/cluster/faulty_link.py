@@ -8,8 +8,7 @@ from functools import partial
 from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
-from lowmere.core.protocol.live_sum.messages import LiveToFarm
-from lowmere.core.protocol.live_sum.polled.messages import Report
+from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickReport
 from lowmere.core.protocol.messages import (
     FromFarm,
     Hello,
@@ -133,7 +132,7 @@ class FaultyLink:
         """Send a farm's message, which a fault may hold back, change or repeat."""
         if isinstance(message, Hello):
             self._hello = message
-        if isinstance(message, Report) and self._is_away():
+        if isinstance(message, TickReport) and self._is_away():
             return
         if actual := self._faults.instead_of(message):
             await self._deliver(connection, actual)

@@ -33,6 +33,7 @@ from lowmere.replica.worker.relay_links import RelayConnector, relay_connector
 from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.logs import log_to_stderr
 
+STORE_LOOK_S = 0.002  # between looks at whether a live sum's record has been stored
 FASTEST = 1000  # simulated seconds in a real one, by which relays limit a farm's messages
 
 # By the kind of entry, and whether it is stored yet.
@@ -95,6 +96,8 @@ class PacedProcess:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     await self.worker.relays.until_answered()
+                    while any(owner.live_sum.is_storing for owner in self._owners()):
+                        await asyncio.sleep(STORE_LOOK_S)
 
     def _owners(self) -> list[Owner]:
         """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""

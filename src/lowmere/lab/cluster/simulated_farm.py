@@ -121,7 +121,6 @@ class SimulatedFarm:
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self.link.dial)
         self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
-        self.round_client.allow_repeats()  # Its host calls `repeat_if_due` whenever the clock has moved.
         self._health = HealthReport(_SOFTWARE, ())
         self.round_client.link.report(self._health)
         machine, spoiler = self.round_client.machine, self.link.spoiler

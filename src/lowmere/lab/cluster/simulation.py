@@ -59,7 +59,7 @@ log = logging.getLogger(__name__)
 SIGN_OFF_S = 60.0  # for nodes to send the last of their history
 FARMS_PER_CORE = 30  # beyond which the timings stretch
 FEWEST_FARMS_PER_PROCESS = 8
-TICKS_AHEAD = 2  # of the clock: a new owner counts one for its first deal, and one for its first poll
+TICKS_AHEAD = 1  # of the clock: the first deal is followed at once by an early tick
 
 
 @dataclass(frozen=True)

@@ -28,6 +28,7 @@ from msgspec import Struct
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
+from lowmere.core.protocol.live_sum.messages import EntryPiece, TickFromFarm, TickTiming
 from lowmere.core.protocol.live_sum.polled.messages import Poll, Report, TickAnswer, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
@@ -52,8 +53,8 @@ _MARKER = b"\xf0LM\x0f"
 _HOLE = b"\0"  # stands for events that could not be written
 _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
 
-TickMessage = Report | TickEntry | TickAnswer
-_EVERY_TICK = Signal, Poll, TickEntry
+TickMessage = TickFromFarm | EntryPiece | Report | TickEntry | TickAnswer
+_EVERY_TICK = Signal, TickTiming, EntryPiece, Poll, TickEntry
 
 
 class OnDisk(Struct, frozen=True, array_like=True):
@@ -130,7 +131,7 @@ class Synchronised(Event, frozen=True):
 class Stepped(Event, frozen=True):
     """Consecutive control steps of one interval, and the live loop's messages among them.
 
-    A farm with no battery has no steps. The live sum's polls are left out, since a report names its tick.
+    A farm with no battery has no steps. The live sum's timings are left out, since a report names its tick.
     """
 
     first_s: float  # the first step's time; the rest follow at `STEP_S`
@@ -280,7 +281,7 @@ class HistoryRecorder:
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
-        if isinstance(message, Report | TickAnswer):
+        if isinstance(message, TickFromFarm | Report | TickAnswer):
             self._ticks.append((len(self._steps_kw), message))
             return
         disk = self._on_disk() if isinstance(message, Ack | MaskedShare | Sketch | MaskTotal) else None
@@ -296,9 +297,9 @@ class HistoryRecorder:
         now_s = self._clock.now_s()
         if isinstance(message, Signal):
             self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
-        elif isinstance(message, Poll):
+        elif isinstance(message, TickTiming | Poll):
             return
-        elif isinstance(message, TickEntry):
+        elif isinstance(message, EntryPiece | TickEntry):
             self._ticks.append((len(self._steps_kw), message))
         elif isinstance(message, Pong):
             self._add(Synchronised(*self._stamp(), now_s, message))

@@ -154,5 +154,7 @@ class LiveFeeder:
             step_kw = self._load.unreported_kw(now_s) * (ranges.quantity == Quantity.DRAW)
             reading = reading._replace(total_kw=reading.total_kw + step_kw)
             self.controller.read_sum(now_s, reading)
-            self.to_tell += self._absences.note(self.controller.site_ids, reading)
+            for site_id, absence in self._absences.note(self.controller.site_ids, reading):
+                self.to_tell.append((site_id, absence))
+                self._absences.acknowledge(site_id, absence.end_s)
         return reading

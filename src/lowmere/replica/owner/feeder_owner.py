@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
@@ -23,6 +24,7 @@ from lowmere.core.protocol.messages import (
     Rejected,
     Renew,
     SiteConfigAck,
+    Update,
     Welcome,
 )
 from lowmere.core.protocol.meter_messages import Compare
@@ -112,7 +114,7 @@ class Owner:
         self.datagrams = DatagramLink(feeder_id, fence, clock, own, self._served)
         self.signals: SignalSender | None = None  # while there is a machine
         self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters, deals)
-        self._relays = self.live_sum.relays
+        self._relays, self.live_sum.send_datagrams = self.live_sum.relays, self.datagrams.send
         self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
         read = partial(read_clocks, clock)
@@ -140,7 +142,7 @@ class Owner:
             for site_id, reason in (await self._named.inherit()).items():
                 machine.reject(site_id, Rejected(0, reason))
                 self._flush(machine)  # before that farm connects, since it has been told
-            self.live_sum.absences = await self._log.absences()
+            self.live_sum.absences.record, sum_record = await self._log.live_sum()
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.feedback.inherit(self._clock.now_s(), last.loop)
             lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
@@ -160,10 +162,15 @@ class Owner:
                 self._count_clocks(machine)
                 self.machine = self.clock_check.machine = machine
                 self.loaded.set()
+                cluster = encode((self._own.replica_list, stored.gap.recovery_epoch, stored.gap.first_round))
+                self.live_sum.resume(
+                    lambda: self.is_upgraded, sum_record, cluster, self._own.replicas.majority
+                )
                 self.live_sum.begin(signals)
                 self._on_change()
                 tasks.create_task(self.live_sum.run())
-                tasks.create_task(self.live_sum.keep_absences(self._log.put_absences))
+                tasks.create_task(self.live_sum.keep_stored(self._log.put_sum_record))
+                tasks.create_task(self.live_sum.absences.keep_stored(self._log.put_absences))
                 tasks.create_task(self._named.keep_stored())
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._driver.run(machine, counting))
@@ -252,13 +259,15 @@ class Owner:
             case Hello() | Renew() | Sealed():
                 machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
             case _:
+                if isinstance(message, Update):
+                    self.live_sum.absences.answered(site_id, message.round)
                 machine.received(self._now(), site_id, message)
         self._flush(machine)
 
     def take_datagrams(self, relay: str, arrivals: list[Arrival]) -> None:
         """Take farms' datagrams from a relay."""
-        for site_id, message, _ in self.datagrams.take(relay, arrivals):
-            self.live_sum.received(site_id, message)
+        for site_id, message, age_s in self.datagrams.take(relay, arrivals):
+            self.live_sum.received(site_id, message, age_s)
 
     def _served(self) -> Register | None:
         """The register, unless farms must not go by this owner."""
@@ -289,6 +298,12 @@ class Owner:
         else:
             machine.from_relay(self._now(), name, message)
             self._flush(machine)
+
+    def relay_linked(self, relay: ShareHolder) -> None:
+        """Note a relay that has just been sent our claim to the feeder, whether or not it has our farms."""
+        if self.machine:
+            self._relays[relay.name] = relay
+            self.live_sum.relay_linked(relay.name)
 
     def relay_lost(self, name: str) -> None:
         """Note that the link to a relay has ended, and so its shares are gone."""
@@ -430,7 +445,7 @@ class Owner:
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.
                 message = replace(message, sent_s=time.time())
                 self._count_clocks(machine)
-                self.live_sum.tell_absences(site_ids)
+                self.live_sum.absences.tell_before_open(self._clock.now_s(), message.round, site_ids)
             framed = frame(message)
             for site_id in site_ids:
                 if (connection := self.connections.get(site_id)) and isinstance(message, Rejected):

@@ -7,32 +7,34 @@ both: meters are asked for readings only while batteries are summed, and otherwi
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
-from lowmere.core.protocol.live_sum.epoch import SumPlan
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
-from lowmere.core.protocol.live_sum.owner import OwnerLiveSum
-from lowmere.core.protocol.messages import Absence
+from lowmere.core.protocol.live_sum.epoch import Epoch
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickToFarm
+from lowmere.core.protocol.live_sum.owner import OwnerStart
+from lowmere.core.protocol.live_sum.plan import SumPlan
+from lowmere.core.protocol.live_sum.polled.either import EitherSum
+from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.meter_messages import Compare, Excess
-from lowmere.core.protocol.relay.machine import LOCAL
 from lowmere.core.protocol.relay.messages import LiveFromRelay
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer, ShareHolder
+from lowmere.replica.owner.absence_notices import AbsenceNotices
 from lowmere.replica.owner.signal_sender import SignalSender
 from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
 
+TIMER_SLACK_S = 0.001  # The wall clock and the uptime are never read at quite the same moment.
+
 
 class LiveSum:
-    """Feeds an `OwnerLiveSum`, sends what it returns, and passes each reading on. Keep `run` going."""
+    """Feeds the owner's machine, sends what it returns, and passes each reading on. Keep `run` going."""
 
     def __init__(
         self,
@@ -45,44 +47,60 @@ class LiveSum:
         window: DealWindow | None = None,
     ) -> None:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
-        self.machine = OwnerLiveSum(feeder_id, fence, clock.now_s(), window)
-        self.machine.on_deals = self._flush
+        self._feeder_id, self._fence, self._clock, self._window = feeder_id, fence, clock, window
+        self.resume(lambda: False, SumRecord(), b"", 1)
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
+        # Sends a tick's message to these farms, and returns those that it must go to in their sessions.
+        self.send_datagrams: Callable[[list[str], TickToFarm], list[str]] = lambda site_ids, message: site_ids
         self.noise_kw, self.has_posted_meter = 0.0, False
-        self.absences, self._has_summed = Absences(), asyncio.Event()
+        self.absences = AbsenceNotices(connections)
+        self._is_unstored = asyncio.Event()
         self._feedback, self._tell_meters = feedback, tell_meters
         self._compared: dict[str, tuple[Compare, float | None]] = {}  # by branch: a question, and its sum
         self._asked_s = -math.inf  # when it last looked for meters that have no sum to check
-        self._feeder_id, self._clock, self._connections = feeder_id, clock, connections
+        self._connections = connections
         self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
-        self._fence = fence
         self._sleep: asyncio.Task[None] | None = None
-        self._wake_s, self._logged_deals = math.inf, 0
+        self._wake_s, self._logged_epoch = math.inf, -1
+
+    def resume(
+        self, is_upgraded: Callable[[], bool], record: SumRecord, cluster: bytes, majority: int
+    ) -> None:
+        """Go on from the last owner's record. Call it just before `begin`; the rest is as in `OwnerStart`."""
+        first_tick = int(self._clock.now_s() // TICK_S)
+        start = OwnerStart(self._feeder_id, self._fence, first_tick, majority, cluster, record)
+        self.machine = EitherSum(start, self._clock.uptime_s(), self._window, is_upgraded, self._has_lease)
+        self.machine.carried.deals.on_sent = self.machine.polled.deals.on_sent = self._flush
 
     async def run(self) -> NoReturn:
         """Do what is due, until cancelled."""
         while True:
             now_s = self._clock.now_s()
-            self.machine.advance(now_s)
+            self.machine.advance(self._clock.uptime_s())
             self._flush()
             self._ask_with_no_sum(now_s)
             asks_s = self._asked_s + TICK_S if self._feedback.meters_branch else now_s + 6 * TICK_S
-            self._wake_s = min(self.machine.wake_s, asks_s)
+            self._wake_s = min(self._on_feeders_clock(self.machine.wake_s), asks_s)
             self._sleep = asyncio.create_task(self._clock.sleep_until(self._wake_s))
             try:
                 await asyncio.wait([self._sleep])
             finally:
                 self._sleep.cancel()
 
-    async def keep_absences(self, store: Callable[[bytes], Awaitable[None]]) -> NoReturn:
-        """Store `absences` whenever they have changed, until cancelled. No tick waits for that."""
-        stored = encode(self.absences)
+    async def keep_stored(self, store: Callable[[SumRecord], Awaitable[None]]) -> NoReturn:
+        """Store the record of each epoch that is dealt, until cancelled. Its first tick waits for that."""
         while True:
-            await self._has_summed.wait()
-            self._has_summed.clear()
-            if (latest := encode(self.absences)) != stored:
-                await store(stored := latest)
+            await self._is_unstored.wait()
+            await store(record := self.machine.carried.record())
+            self._is_unstored.clear()
+            self.machine.carried.stored(self._clock.uptime_s(), record)
+            self._flush()
+
+    @property
+    def is_storing(self) -> bool:
+        """Whether a record is on its way to the store."""
+        return self._is_unstored.is_set()
 
     @property
     def wants_readings(self) -> bool:
@@ -99,7 +117,7 @@ class LiveSum:
     def end(self) -> None:
         """Stop for good, and leave the deals' window to the worker's other feeders."""
         self.signals = None
-        self.machine.follow(self._clock.now_s(), None)
+        self.machine.follow(self._clock.uptime_s(), None)
 
     def follow(self) -> None:
         """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""
@@ -113,19 +131,19 @@ class LiveSum:
             ranges = None
         plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
         if plan and not (self.machine.plan and self.machine.plan.site_ids == plan.site_ids):
-            self.absences.follow_roster(self._clock.now_s(), plan.site_ids)
-        self.machine.follow(self._clock.now_s(), plan)
+            self.absences.record.follow_roster(self._clock.now_s(), plan.site_ids)
+        self.machine.follow(self._clock.uptime_s(), plan)
         self._flush()
         self._tell_meters(None)
 
-    def joined(self, card: SignedMaskKey, ready: Ready | None, relay: str = LOCAL) -> None:
-        """A farm has connected."""
+    def joined(self, card: SignedMaskKey, ready: Ready | None, relay: str) -> None:
+        """A farm has a new session, through this relay."""
         if not (ready and ready.stocks):  # It has restarted.
-            self._tell(self.absences.earlier(card.site_id))
+            self.absences.tell_earlier(card.site_id)
         if not ready:
             self.left(card.site_id)
             return
-        self.machine.joined(self._clock.now_s(), card, ready, relay)
+        self.machine.joined(self._clock.uptime_s(), card, ready, relay)
         self._flush()
 
     def read_excess(self, excess: Excess, meter_id: str = "") -> bool:
@@ -138,41 +156,40 @@ class LiveSum:
         return True
 
     def left(self, site_id: str) -> None:
-        """A farm's connection has ended."""
-        self.machine.left(self._clock.now_s(), site_id)
+        """A farm's session has ended."""
+        self.machine.left(self._clock.uptime_s(), site_id)
         self._flush()
 
-    def received(self, site_id: str, message: LiveFromFarm) -> None:
-        """Take a farm's message."""
-        if reading := self.machine.received(self._clock.now_s(), site_id, message):
-            self._take(reading)
+    def received(self, site_id: str, message: LiveFromFarm, age_s: float = 0.0) -> None:
+        """Take a farm's message, which reached a relay `age_s` ago. Those of a tick need no session."""
+        self._take(self.machine.received(self._clock.uptime_s(), site_id, message, age_s))
+
+    def relay_linked(self, name: str) -> None:
+        """A relay in `relays` has just been sent our claim to the feeder."""
+        self.machine.relay_linked(self._clock.uptime_s(), name)
         self._flush()
 
     def from_relay(self, name: str, message: LiveFromRelay) -> None:
         """Take a relay's message."""
-        if reading := self.machine.from_relay(self._clock.now_s(), name, message):
-            self._take(reading)
-        self._flush()
+        self._take(self.machine.from_relay(self._clock.uptime_s(), name, message))
 
     def relay_lost(self, name: str) -> None:
-        """A relay is gone, with its farms' stocks."""
-        self.machine.relay_lost(self._clock.now_s(), name)
+        """The link to a relay has ended."""
+        self.machine.relay_lost(self._clock.uptime_s(), name)
         self._flush()
 
-    def _take(self, reading: SumReading) -> None:
-        assert self.machine.plan
-        self.on_reading(reading)
-        self._tell(self.absences.note(self.machine.plan.site_ids, reading))
-        self._has_summed.set()
+    def _take(self, reading: SumReading | None) -> None:
+        if reading and (plan := self.machine.plan):
+            self.on_reading(reading := reading._replace(taken_s=self._on_feeders_clock(reading.taken_s)))
+            self.absences.note(plan.site_ids, reading)
+        self._flush()
 
-    def tell_absences(self, site_ids: Iterable[str]) -> None:
-        """Tell these farms what they must hide in the coming check."""
-        self._tell(self.absences.so_far(self._clock.now_s(), site_ids))
+    def _has_lease(self) -> bool:
+        return bool(self.signals and self.signals.has_lease)
 
-    def _tell(self, absences: Iterable[tuple[str, Absence]]) -> None:
-        for site_id, absence in absences:
-            if connection := self._connections.get(site_id):
-                connection.write(frame(absence))
+    def _on_feeders_clock(self, uptime_s: float) -> float:
+        """Ticks go by the uptime, so that a clock that is set moves none of them."""
+        return uptime_s + (self._clock.now_s() - self._clock.uptime_s())
 
     def _steer(self, reading: SumReading) -> None:
         if not self.signals:
@@ -197,13 +214,23 @@ class LiveSum:
             if relay := self.relays.get(name):
                 relay.send(self._feeder_id, self._fence, question)
         for site_ids, message in machine.outbox():
-            framed = frame(message)
-            for site_id in site_ids:
+            unsent = self.send_datagrams(site_ids, message) if isinstance(message, TickToFarm) else site_ids
+            framed = frame(message) if unsent else b""
+            for site_id in unsent:
                 if connection := self._connections.get(site_id):
                     connection.write(framed)
-        if self._sleep and machine.wake_s < self._wake_s:
+        if self._sleep and self._on_feeders_clock(machine.wake_s) < self._wake_s - TIMER_SLACK_S:
             self._sleep.cancel()
-        if machine.epochs and machine.deals > self._logged_deals:
-            self._logged_deals, keepers = machine.deals, ", ".join(machine.epochs[-1].seats)
-            text, fields = "feeder %s: epoch %d of the live sum is kept by %s", {"feeder": self._feeder_id}
-            log.info(text, self._feeder_id, machine.deals, keepers, extra=fields)
+        if machine.carried.has_unstored:
+            self._is_unstored.set()
+        if (epochs := machine.deals.epochs) and epochs[-1].terms.epoch != self._logged_epoch:
+            self._log_epoch(epochs[-1])
+
+    def _log_epoch(self, epoch: Epoch) -> None:
+        self._logged_epoch, keepers = epoch.terms.epoch, ", ".join(epoch.keepers.seats)
+        how = "taken over" if epoch.is_inherited else "dealt"
+        text, fields = (
+            "feeder %s: epoch %d of the live sum was %s, and is kept by %s",
+            {"feeder": self._feeder_id},
+        )
+        log.info(text, self._feeder_id, epoch.terms.epoch, how, keepers, extra=fields)

@@ -79,6 +79,7 @@ class SignalSender:
         self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections
         self.last: Signal | None = None  # that it sent
         self._awaits_lease = False
+        self._is_timed = True  # as the last live sum was
 
     @property
     def has_lease(self) -> bool:
@@ -103,6 +104,7 @@ class SignalSender:
 
     def read_sum(self, reading: SumReading) -> None:
         """Take a live sum. One of draws is answered with a signal at once."""
+        self._is_timed = reading.is_timed
         self._feedback.read_sum(self._clock.now_s(), reading)
         if not self._feedback.is_metered:
             self.tick()
@@ -122,6 +124,8 @@ class SignalSender:
         connected |= np.array(self._datagrams.reached(site_ids), bool)
         signals = []
         for recipients, decision in self._feedback.decisions(now_s, connected):
+            if not (self._is_timed or self._feedback.is_metered):
+                decision = decision._replace(increment=0.0, export_increment=0.0)
             self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
             signals.append((list(compress(site_ids, recipients.tolist())), self.last))
         for unreached, signal in self._datagrams.signal(signals) if signals else ():

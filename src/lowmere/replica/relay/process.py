@@ -12,6 +12,7 @@ import contextlib
 import itertools
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -30,6 +31,7 @@ from lowmere.core.protocol.messages import (
     TryAnother,
 )
 from lowmere.core.protocol.relay.messages import Held
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.config import ReplicaConfig
@@ -110,6 +112,7 @@ class Relay:
         self._workers: dict[tuple[str, int], _Worker] = {}  # by replica and index
         self._lost: dict[tuple[str, int], WorkerId] = {}
         self._feeders: dict[str, _Feeder] = {}
+        self._asked: defaultdict[str, AskedTick] = defaultdict(AskedTick)  # by feeder
         self._pong = frame(Pong())
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
@@ -373,7 +376,8 @@ class Relay:
         place, is_first = (claims.worker.replica, claims.worker.index), not worker.claims
         worker.claims, worker.link.beat_s = claims, claims.beat_s
         worker.sums = {
-            claim: worker.sums.get(claim) or RelaySums(worker.link, *claim) for claim in claims.fences.items()
+            claim: worker.sums.get(claim) or RelaySums(worker.link, *claim, self._asked[claim[0]])
+            for claim in claims.fences.items()
         }
         worker.link.is_local = claims.worker.replica == self._place[0]
         if place == self._place:  # Another's word would outlast its revocation.
@@ -429,6 +433,7 @@ class Relay:
 
     def _take_list(self) -> None:
         """Cut off revoked replicas. Farms hear the list as they connect again."""
+        self._asked.clear()
         for farm in [farm for feeder in self._feeders.values() for farm in feeder.farms]:
             self._hang_up(farm)
         for worker in list(self._workers.values()):

@@ -4,6 +4,7 @@ import asyncio
 
 from lowmere.core.protocol.relay.machine import RelayMachine
 from lowmere.core.protocol.relay.messages import Held, ToRelay
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.messages import ForOwner
 
@@ -13,9 +14,9 @@ BYTES_PER_FARM = 600  # in a batch, roughly: a share without its masked words
 class RelaySums:
     """Keeps farms' shares, and tells the owner of them once in each turn of the event loop."""
 
-    def __init__(self, link: Link, feeder_id: str, fence: int) -> None:
+    def __init__(self, link: Link, feeder_id: str, fence: int, asked: AskedTick) -> None:
         self._link, self._feeder_id, self._fence = link, feeder_id, fence
-        self._machine = RelayMachine()
+        self._machine = RelayMachine(asked)
         self._sessions: list[int] = []  # of the farms' messages that the owner has yet to hear of
         self._answered = 0
 

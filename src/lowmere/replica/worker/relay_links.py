@@ -106,6 +106,7 @@ class RelayLinks:
         for relay in self._relays:
             relay.link.beat_s = claims.beat_s
             relay.link.send(claims)
+            self._introduce(relay, taken)
             self._link_datagrams(relay, taken)
             for number, session in list(relay.sessions.items()) if has_left_any else ():
                 if self._is_outdated(session):
@@ -160,6 +161,7 @@ class RelayLinks:
         relay.link.send(self._registered, len(self._registered.digests))
         relay.link.send(self._claims)
         self._relays.append(relay)
+        self._introduce(relay, self._claims.fences)
         try:
             await relay.link.run(partial(self._hear, relay))
         except Malformed as error:
@@ -171,6 +173,10 @@ class RelayLinks:
             for owner in filter(None, map(self._owner_of, self._claims.fences)):
                 owner.relay_lost(relay.name)
             self._has_answer.set()
+
+    def _introduce(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
+        for owner in filter(None, map(self._owner_of, feeder_ids)):
+            owner.relay_linked(ShareHolder(relay.name, partial(self._ask, relay)))
 
     def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
         match message:

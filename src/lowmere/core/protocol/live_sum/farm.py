@@ -1,44 +1,38 @@
 """A farm's side of the live sum, as a pure machine. It saves nothing."""
 
-import hashlib
 import math
-import os
 from collections.abc import Callable
-from typing import TypeVar
+from dataclasses import dataclass
 
 import numpy as np
 
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.keeping import Keeping, put_newest
 from lowmere.core.protocol.live_sum.messages import (
+    SHARES_PER_REPORT,
+    DealPads,
+    EntryPiece,
     LiveFromFarm,
     LiveToFarm,
+    PadStock,
     PassedSeeds,
     Ready,
+    Share,
     StockQuery,
-    StockSketch,
+    StockTags,
+    TickReport,
+    TickTiming,
+    timer_name,
 )
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Poll, Report, Stock, TickAnswer, TickEntry
-from lowmere.core.secagg.live.client import Dither, Entropy, Pads
-from lowmere.core.secagg.live.keeper import Keeper, NoiseWords
-from lowmere.core.secagg.live.shares import (
-    BEYOND,
-    JUST_BEYOND,
-    MAX_EPOCHS,
-    NONCE_BYTES,
-    PadShares,
-    Seat,
-    Terms,
-)
+from lowmere.core.protocol.live_sum.polled.farm import PolledFarm
+from lowmere.core.protocol.live_sum.reporter import Reporter
+from lowmere.core.secagg.live.client import Pads
+from lowmere.core.secagg.live.shares import MAX_EPOCHS, SLOT_BYTES, TAG_BYTES, PadShares
 from lowmere.core.secagg.live.values import (
-    FAR_BEYOND,
-    FAR_BEYOND_S,
     NOISE_WORDS,
     TICK_S,
     Quantity,
     Ranges,
     ages_at,
-    is_load_beyond,
-    is_load_doubted,
     is_summable,
     level_of,
     noise_units,
@@ -46,22 +40,35 @@ from lowmere.core.secagg.live.values import (
     summable_ages,
 )
 from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.core.secagg.masks import Keyring, Refusal
+from lowmere.core.secagg.masks import Keyring
 from lowmere.core.secagg.proof import warm_up_proofs
-from lowmere.core.secagg.ranges import Integers
-
-# Reports that a farm may send unasked after a poll. With their acks, polls at every tick cost 38 MB a month.
-MOST_REPEATS = 30
-# It earns one value a tick, a little early so as to recover from early ticks, and can save up so many. More
-# would let an owner average the noise away.
-VALUE_EVERY_S, MOST_SAVED_VALUES = 0.9 * TICK_S, 12
-_MOST_ENDED = 2**14  # epochs that a keeper remembers having kept: over a year's
-
-T = TypeVar("T")
 
 
-class FarmLiveSum:
-    """Hands in stocks, answers polls from its last sound sample, and keeps when it is asked to."""
+@dataclass
+class CarriedStock:
+    """A stock, with the replicas' share of it. It can be used once the owner has tagged that."""
+
+    pads: Pads
+    name: int
+    words: bytes
+    receipt: StockTags | None = None
+
+    def share(self, tick: int, cipher: int) -> Share:
+        """What a report holds of it."""
+        assert self.receipt
+        at = tick - self.pads.terms.first_tick
+        words, tag = (
+            self.words[at * SLOT_BYTES :][:SLOT_BYTES],
+            self.receipt.tags[at * TAG_BYTES :][:TAG_BYTES],
+        )
+        return Share(self.receipt.epoch, self.receipt.number, cipher, words, tag)
+
+
+class FarmLiveSum(Reporter):
+    """Hands in stocks, reports at each tick of its own timer, and keeps when it is asked to.
+
+    Call `due_report` once the uptime shows `report_due_s`, which any message may change.
+    """
 
     def __init__(
         self,
@@ -70,130 +77,117 @@ class FarmLiveSum:
         least_noise_kw: float,
         read_kw: Callable[[float], tuple[float, float] | None],
     ) -> None:
-        """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
-        self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
-        self.is_doubted: Callable[[], bool] = bool  # whether its meter may be hiding load
-        self.counted_peak_kw: Callable[[], float] = float  # the declared peak that the owner reserves by
-        self.entropy: Entropy = os.urandom
-        # Only a simulation sets these, so that its seed decides the sum's rounding and noise.
-        self.seeded_dither: Dither | None = None
-        self.seeded_noise: NoiseWords | None = None
-        # Whether, at an uptime, it may promise its next report. Whoever sets this must call `repeat` in time.
-        self.can_repeat: Callable[[float], bool] = lambda uptime_s: False
-        self.repeat_due_s = math.inf  # the uptime of the report that it has promised
-        self._polled = self._repeats = 0  # the last poll's tick, and the reports since
-        self._spent_until_s = -math.inf  # the uptime by which it will have earned the values that it has sent
-        self._far_s = -math.inf  # the uptime at which its load was last FAR_BEYOND
-        # The seam for faults. Each is given an honest value, and returns the one that is used.
-        self.kw_hook: Callable[[Quantity, float], float] | None = None
-        self.level_hook: Callable[[int], int] | None = None
-        self.pads_hook: Callable[[Integers], Integers] | None = None
-        self._stocks: dict[int, tuple[int, Pads, int]] = {}  # by epoch, with names and connections
-        self._nonce = b""
-        self._kept: dict[int, tuple[Keeper, dict[bytes, StockSketch]]] = {}  # by epoch, with its answers
-        self._begun: set[bytes] = set()  # the digests of all that it has kept under this nonce
+        super().__init__(card, keyring, least_noise_kw, read_kw)
+        self.keeping = Keeping(self.new_keeper, self._random_bytes)
+        self.polled = PolledFarm(self, self.keeping)
+        self.last_report: TickReport | None = None  # A retry must repeat it, since its pads are spent.
+        self.stocks: dict[int, CarriedStock] = {}  # by epoch, oldest first
+        self._timing: TickTiming | None = None  # the last that it took
+        self._next_tick, self._next_s = 0, math.inf
+        self._must_repeat = False  # Its last report may have been lost with a session.
+
+    @property
+    def report_due_s(self) -> float:
+        """The uptime of its next report. It has none until an owner has set its timer."""
+        return min(self._next_s, self.polled.due_s)
 
     def ready(self) -> Ready:
-        """What it tells an owner on connecting. A promise that it made to the last one ends."""
-        self.repeat_due_s = math.inf
-        self._nonce = self._nonce or self.entropy(NONCE_BYTES)
-        return Ready(self._nonce, tuple(name for name, *_ in self._stocks.values()))
+        """What it tells an owner on connecting."""
+        self._must_repeat = True
+        names = *(stock.name for stock in self.stocks.values()), *self.polled.ready()
+        return Ready(
+            self.keeping.nonce, names, tuple(epoch for epoch, stock in self.stocks.items() if stock.receipt)
+        )
 
     def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
         """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
         match message:
-            case Poll():
-                for held in self._stocks, self._kept:
-                    for epoch in held.keys() - message.epochs:
-                        del held[epoch]
-                self._polled, self._repeats, self.repeat_due_s = message.tick, 0, uptime_s
-                return self._report(uptime_s, message.tick)
-            case Deal():
-                return self._stock(message)
+            case TickTiming():
+                return self._set_timer(uptime_s, message)
+            case EntryPiece():
+                return self.keeping.take_piece(message)
+            case DealPads():
+                pads, shared = self.new_stock(message.terms, message.range)
+                put_newest(
+                    self.stocks,
+                    message.terms.epoch,
+                    CarriedStock(pads, shared.name, shared.masked),
+                    MAX_EPOCHS,
+                )
+                return PadStock(message.terms.epoch, shared)
+            case StockTags():
+                return self._take_tags(uptime_s, message)
             case StockQuery():
-                return self._sketch(message)
-            case PassedSeeds() if message.epoch in self._kept:
-                for number, wrapped in message.seeds:
-                    self._kept[message.epoch][0].take_seed(number, wrapped)
-            case TickEntry() if message.epoch in self._kept:
-                total, *others = self._kept[message.epoch][0].answer(message.entry)
-                return TickAnswer(message.entry.tick, total, tuple(others))
+                return self.keeping.sketch(message)
+            case PassedSeeds():
+                self.keeping.take_seeds(message)
+                return None
+        return self.polled.received(uptime_s, message)
+
+    def due_report(self, uptime_s: float) -> LiveFromFarm | None:
+        """A report that is due, if any is. After a pause it reports only for the tick that is running."""
+        if uptime_s < self._next_s:
+            return self.polled.due_report(uptime_s)
+        missed = int((uptime_s - self._next_s) // TICK_S)
+        self._next_tick, self._next_s = self._next_tick + missed + 1, self._next_s + (missed + 1) * TICK_S
+        return self._report(uptime_s, self._next_tick - 1)
+
+    def _set_timer(self, uptime_s: float, timing: TickTiming) -> TickReport | None:
+        """A timing that was delayed can only make its samples later than the owner takes them to be."""
+        if (last := self._timing) and timing.fence == last.fence and timing.tick < last.tick:
+            return None
+        self._timing, must_repeat, self._must_repeat = timing, self._must_repeat, False
+        self._end_epochs(timing)
+        self._next_tick, self._next_s = timing.tick + 1, uptime_s + timing.next_ms / 1000
+        reported = self.last_report.tick if self.last_report else None
+        if reported == timing.tick + 1:
+            self._next_tick, self._next_s = self._next_tick + 1, self._next_s + TICK_S
+        elif reported != timing.tick:
+            return self._report(uptime_s, timing.tick)
+        return self.last_report if must_repeat else None
+
+    def _end_epochs(self, timing: TickTiming) -> None:
+        """A timing may be older than a deal, so it ends only the epochs that its owner must have known of."""
+        for terms in [stock.pads.terms for stock in self.stocks.values()]:
+            is_known = terms.fence < timing.fence or (
+                terms.fence == timing.fence and terms.first_tick <= timing.tick
+            )
+            if is_known and terms.epoch not in timing.epochs:
+                del self.stocks[terms.epoch]
+                self.keeping.epochs.pop(terms.epoch, None)
+
+    def _take_tags(self, uptime_s: float, receipt: StockTags) -> TickReport | None:
+        """If a timing has overtaken the tags, it reports again for the running tick, with the new stock."""
+        stock = self.stocks.get(receipt.epoch)
+        if not stock or stock.name != receipt.name or stock.receipt:
+            return None
+        stock.receipt, last = receipt, self.last_report
+        if last and last.tick == self._next_tick - 1 and stock.pads.can_report(last.tick):
+            return self._report(uptime_s, last.tick, last.shares)
         return None
 
-    def repeat(self, uptime_s: float) -> Report | None:
-        """The report that it has promised, once that is due."""
-        if uptime_s < self.repeat_due_s:
-            return None
-        self._repeats += 1
-        return self._report(uptime_s, self._polled + self._repeats)
-
-    def _stock(self, deal: Deal) -> Stock:
-        self._check_noise(deal.terms)
-        pads = Pads(deal.terms, deal.range, self.entropy, self.seeded_dither)
-        if self.pads_hook:
-            pads.pads = self.pads_hook(pads.pads)
-        shared = pads.shared(self.keyring, self.card.site_id)
-        _put(
-            self._stocks,
-            deal.terms.epoch,
-            (shared.name, pads, deal.range.high_kw),
-            MAX_EPOCHS,
+    def _report(self, uptime_s: float, tick: int, earlier: tuple[Share, ...] = ()) -> TickReport:
+        """An earlier owner may number ticks otherwise, so its timing spends no pad of a later one's epoch."""
+        timing = self._timing
+        assert timing
+        usable = [
+            each for each in self.stocks.values() if each.receipt and each.pads.terms.fence <= timing.fence
+        ]
+        stocks = sorted(usable, key=lambda stock: stock.pads.terms.epoch in timing.epochs)[
+            -SHARES_PER_REPORT:
+        ]
+        ciphers, beyond, is_doubted = self.mask(uptime_s, tick, (stock.pads for stock in stocks))
+        shares = (
+            *earlier,
+            *(stock.share(tick, ciphers[stock.pads]) for stock in stocks if stock.pads in ciphers),
         )
-        return Stock(deal.terms.epoch, shared)
+        self.last_report = TickReport(
+            tick, timer_name(timing.fence), shares[-SHARES_PER_REPORT:], beyond, is_doubted
+        )
+        return self.last_report
 
-    def _report(self, uptime_s: float, tick: int) -> Report:
-        repeats = self._repeats < MOST_REPEATS and self.can_repeat(uptime_s)
-        self.repeat_due_s = self.repeat_due_s + TICK_S if repeats else math.inf
-        sample, ciphers, newest = self.read_kw(uptime_s), {}, None
-        spent_until_s = max(self._spent_until_s, uptime_s) + VALUE_EVERY_S
-        if not sample or spent_until_s > uptime_s + MOST_SAVED_VALUES * VALUE_EVERY_S:
-            return Report(tick, {}, 0, repeats)
-        self._spent_until_s = spent_until_s
-        for name, pads, import_kw in self._stocks.values():
-            quantity = pads.terms.quantity
-            kw = self.kw_hook(quantity, sample[quantity]) if self.kw_hook else sample[quantity]
-            if pads.can_report(tick) and math.isfinite(kw):
-                level = pads.level(tick, kw)
-                ciphers[name] = pads.spend(tick, self.level_hook(level) if self.level_hook else level)
-                newest = (kw, sample[1], import_kw) if quantity == Quantity.DRAW else None
-        beyond = self._beyond(uptime_s, *newest) if newest else 0
-        is_doubted = self.is_doubted()
-        if newest and beyond:
-            is_doubted = bool(is_load_doubted(*newest, is_doubted, self.counted_peak_kw()))
-        return Report(tick, ciphers, beyond, repeats, bool(is_doubted))
-
-    def _beyond(self, uptime_s: float, draw_kw: float, battery_kw: float, import_kw: float) -> int:
-        if not is_load_beyond(draw_kw, battery_kw, import_kw):
-            return 0
-        if is_load_beyond(draw_kw, battery_kw, FAR_BEYOND * import_kw):
-            self._far_s = uptime_s
-        return BEYOND if uptime_s - self._far_s < FAR_BEYOND_S else JUST_BEYOND
-
-    def _sketch(self, query: StockQuery) -> StockSketch:
-        """A query that is repeated after a reconnection gets the same answer."""
-        terms = query.terms
-        if terms.epoch not in self._kept or self._kept[terms.epoch][0].terms != terms:
-            self._begin(terms)
-        (keeper, answers), asked = self._kept[terms.epoch], hashlib.sha256(encode(query)).digest()
-        if asked not in answers:
-            sketched = keeper.sketch(query.first, query.challenge, query.claims)
-            answers[asked] = StockSketch(terms.epoch, query.first, *sketched)
-        return answers[asked]
-
-    def _begin(self, terms: Terms) -> None:
-        """Begin to keep an epoch. Beginning one twice would allow more challenges, which open the pads."""
-        self._check_noise(terms)
-        if len(self._begun) >= _MOST_ENDED:
-            self._nonce, self._begun = self.entropy(NONCE_BYTES), set()
-        keeper = Keeper(self.keyring, terms, Seat(self.card, self._nonce), self.seeded_noise)
-        if keeper.digest in self._begun:
-            raise Refusal(f"epoch {terms.epoch} has ended")
-        self._begun.add(keeper.digest)
-        _put(self._kept, terms.epoch, (keeper, {}), MAX_EPOCHS)
-
-    def _check_noise(self, terms: Terms) -> None:
-        if not terms.noise_kw >= self._least_noise_kw:
-            raise Refusal(f"`noise_kw` is {terms.noise_kw:g}, but must be at least {self._least_noise_kw:g}")
+    def _random_bytes(self, count: int) -> bytes:
+        return self.entropy(count)
 
 
 def warm_up_live_sum() -> None:
@@ -205,11 +199,3 @@ def warm_up_live_sum() -> None:
     noise_units(np.zeros(NOISE_WORDS, np.int64), 0.0)
     ages = summable_ages(ages_at(0, nothing), nothing)
     reading_of(Ranges(Quantity.DRAW, nothing, nothing), 0.0, 0, 0.0, 0, ages, np.zeros((3, 0), bool))
-
-
-def _put(held: dict[int, T], key: int, value: T, most: int) -> None:
-    """Make `value` the newest of at most so many."""
-    held.pop(key, None)
-    held[key] = value
-    if len(held) > most:
-        del held[next(iter(held))]

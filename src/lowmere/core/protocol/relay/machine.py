@@ -1,33 +1,24 @@
 """A relay's part in one feeder's secure sums, as a pure machine: messages in, messages for the owner out."""
 
-from itertools import compress
-
 from msgspec.structs import replace
 
-from lowmere.core.protocol.live_sum.polled.messages import (
-    AddTick,
-    HeldStocks,
-    HoldStocks,
-    Report,
-    Reports,
-    SketchStocks,
-    Stock,
-    StockSketches,
-    TickSum,
-)
+from lowmere.core.protocol.live_sum.polled.messages import PolledToRelay
+from lowmere.core.protocol.live_sum.polled.relay import PolledRelay
 from lowmere.core.protocol.messages import Check, MaskedShare, Reason
 from lowmere.core.protocol.relay.messages import (
     AddShares,
+    Asking,
     FromRelay,
     Held,
     HeldShares,
     HoldShares,
     PartialSum,
+    Resume,
     ToRelay,
 )
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD
-from lowmere.core.secagg.live.aggregator import Aggregator
 from lowmere.core.secagg.masked_sum import MaskedSum, Share
 
 LOCAL = ""  # the name of the relay inside an owner, for the farms whose messages reach it whole
@@ -36,53 +27,38 @@ LOCAL = ""  # the name of the relay inside an owner, for the farms whose message
 class RelayMachine:
     """Holds the shares of the farms that are connected to one relay, for one owner. It stores nothing."""
 
-    def __init__(self) -> None:
+    def __init__(self, asked: AskedTick | None = None) -> None:
+        """`asked` is the feeder's, and outlives its owners."""
+        self._asked, self._polled = asked or AskedTick(), PolledRelay()
         self._check: tuple[Check, MaskedSum] | None = None
-        self._epochs: dict[int, Aggregator] = {}
-        self._epochs_number = 0
         self._shares: list[tuple[str, MaskedShare, Reason | None]] = []
-        self._stocks: list[tuple[str, Stock]] = []
-        self._reports: list[tuple[str, Report]] = []
         self._answers: list[FromRelay] = []
 
     def from_farm(self, site_id: str, message: Held) -> None:
         """Take a farm's message."""
-        if isinstance(message, Report):
-            self._reports.append((site_id, message))
-        elif isinstance(message, MaskedShare):
+        if isinstance(message, MaskedShare):
             self._shares.append((site_id, *self._hold(site_id, message)))
-        elif (epoch := self._epochs.get(message.epoch)) and (held := epoch.hold(site_id, message.pads)):
-            self._stocks.append((site_id, Stock(message.epoch, replace(held, masked=b""))))
+        else:
+            self._polled.from_farm(site_id, message)
 
     def from_owner(self, message: ToRelay) -> None:
         """Take the owner's message. One that is repeated or overtaken changes nothing."""
         match message:
-            case AddTick() if epoch := self._epochs.get(message.epoch):
-                totals = epoch.partial_sums(message.entry)
-                self._answers.append(TickSum(message.epoch, message.entry.tick, totals))
-            case SketchStocks() if epoch := self._epochs.get(message.epoch):
-                if sketches := epoch.sketch(message.stocks, message.challenge):
-                    self._answers.append(StockSketches(message.epoch, message.first, sketches))
-            case HoldStocks() if message.number > self._epochs_number:
-                held, self._epochs_number = self._epochs, message.number
-                self._epochs = {
-                    each.epoch: held.get(each.epoch) or Aggregator(each) for each in message.epochs
-                }
+            case Resume() | Asking():
+                self._answers += filter(None, [self._asked.from_owner(message)])
             case HoldShares(feeder_id, check) if (check.round, check.attempt) > self._attempt():
                 keepers = sum(map(len, check.keepers))
                 self._check = check, MaskedSum(sum_context(feeder_id, check), keepers)
             case AddShares() if self._check and (message.round, message.attempt) == self._attempt():
                 self._answers.append(_added(self._check[1], message))
+            case _ if isinstance(message, PolledToRelay):
+                self._polled.from_owner(message)
 
     def outbox(self) -> list[FromRelay]:
         """What to send the owner. What farms have said since the last call is in one batch of each kind."""
-        batches: tuple[FromRelay, ...] = (
-            HeldShares(self._shares),
-            HeldStocks(self._stocks),
-            Reports(self._reports),
-        )
-        sends = [*compress(batches, (self._shares, self._stocks, self._reports)), *self._answers]
-        self._shares, self._stocks, self._reports, self._answers = [], [], [], []
+        held = [HeldShares(self._shares)] if self._shares else []
+        sends: list[FromRelay] = [*held, *self._polled.outbox(), *self._answers]
+        self._shares, self._answers = [], []
         return sends
 
     def _attempt(self) -> tuple[int, int]:

@@ -8,7 +8,7 @@ from lowmere.core.protocol.relay.messages import Asking, LastAsked, TickToRelay
 
 
 class AskedTick:
-    """The last tick that any owner put to the keepers. Give it only the messages of the newest claim."""
+    """The last tick that any owner put to the keepers."""
 
     def __init__(self) -> None:
         self._tick = 0

@@ -6,7 +6,8 @@ value XOR the next pad. The holders of the shares then work out the farms' total
 
     client.py       a farm
     keeper.py       a farm that holds shares of the others' pads
-    aggregator.py   the replicas, which hold the last share and add up the parts
+    aggregator.py   the replicas, which judge proofs and add up the parts
+    tags.py         how farms carry the replicas' share, so that no replica need hold it
     shares.py       the arithmetic that those three have in common
     values.py       ranges, rounding and noise
 

@@ -1,4 +1,4 @@
-"""The replicas' part in one epoch of the live sum: relays hold and add shares, and the owner judges proofs.
+"""The replicas' part in one epoch of the live sum: the owner judges proofs, and opens sums.
 
 No one keeper's word counts for anything: a stock or a total is believed on that of two in each group.
 """
@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.core.secagg.field import WORD, P, Words
 from lowmere.core.secagg.keeper import UNREADABLE
@@ -17,10 +18,7 @@ from lowmere.core.secagg.live.shares import (
     PASSED_BYTES,
     SEAL_BYTES,
     SHAPE,
-    STOCKS_PER_FARM,
     Claim,
-    Entry,
-    PadShares,
     Range,
     SharedPads,
     Terms,
@@ -41,9 +39,9 @@ class Offer(NamedTuple):
 
     card: SignedMaskKey
     range: Range
-    pads: SharedPads  # less the masked words
+    pads: SharedPads
     section: int = 0
-    relay: str = ""  # which holds those
+    relay: str = ""  # that holds the masked words instead, in a polled epoch
 
 
 class Batch:
@@ -53,10 +51,20 @@ class Batch:
         self.first, self.challenge = first, challenge
         self.passed = np.zeros(len(offers), bool)
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
-        self.offers = offers
+        self.offers, self._digest = offers, terms.digest()
         self._sketches: dict[str, Words] = {}  # by keeper, as stock x word
         self._passed_on: dict[str, bytes] = {}
         self._own, self._has_own = np.zeros((len(offers), OWN_WORDS), WORD), self.passed.copy()
+
+    def sketch_own(self) -> None:
+        """Sketch the replicas' shares, and drop them."""
+        at, sketches = Challenge(SHAPE, self.challenge), []
+        for card, range, pads, *_ in self.offers:
+            sketches.append(
+                at.own_sketch(pads.masked, binding(self._digest, card.site_id, range) + pads.seals)
+            )
+        self.offers = [offer._replace(pads=replace(offer.pads, masked=b"")) for offer in self.offers]
+        self.add_own("", b"".join(sketches))
 
     def add_own(self, relay: str, sketches: bytes) -> None:
         """Take the sketches of the stocks that this relay holds."""
@@ -121,47 +129,10 @@ class Batch:
         self.passed[is_agreed] = each_holds(self._own[is_agreed], opened[is_agreed], SHAPE.base)
 
 
-class Aggregator:
-    """One relay's shares of an epoch's stocks. None is ever replaced."""
-
-    def __init__(self, terms: Terms) -> None:
-        self._digest = terms.digest()
-        self._sizes = 4 * SHAPE.words, SEED_BYTES * sum(map(len, terms.groups)), SEAL_BYTES * GROUPS
-        self._held: dict[str, dict[int, SharedPads | None]] = {}  # by farm and name; None once it is numbered
-        self._shares = PadShares(terms.first_tick, 1)
-        self._rows = np.zeros(0, np.int64)  # by the stock's number: its place in `_shares`, or -1
-        self._sections = np.zeros(0, np.int64)  # by that place
-
-    def hold(self, site_id: str, pads: SharedPads) -> SharedPads | None:
-        """Keep a stock of the right size. Returns the farm's first of that name, until it is numbered."""
-        if (len(pads.masked), len(pads.seeds), len(pads.seals)) != self._sizes:
-            return None
-        held = self._held.setdefault(site_id, {})
-        return held.setdefault(pads.name, pads) if len(held) < STOCKS_PER_FARM else held.get(pads.name)
-
-    def sketch(self, stocks: Sequence[tuple[int, str, int, Range, int]], challenge: int) -> bytes:
-        """OWN_WORDS for each stock, given as number, farm, name, range and section; none if asked twice."""
-        at, first, sketches = Challenge(SHAPE, challenge), len(self._sections), []
-        self._shares.reserve(first + len(stocks))
-        for row, (_, site_id, name, range, _) in enumerate(stocks, first):
-            if not (pads := self._held.get(site_id, {}).get(name)):
-                return b""
-            self._held[site_id][name] = None
-            self._shares.put(row, np.frombuffer(pads.masked, WORD), range)
-            sketches.append(at.own_sketch(pads.masked, binding(self._digest, site_id, range) + pads.seals))
-        numbers, *_, sections = zip(*stocks, strict=True)
-        self._rows = np.pad(self._rows, (0, max(max(numbers) + 1 - len(self._rows), 0)), constant_values=-1)
-        self._rows[list(numbers)] = first + np.arange(len(stocks))
-        self._sections = np.append(self._sections, sections)
-        return b"".join(sketches)
-
-    def partial_sums(self, entry: Entry) -> list[int]:
-        """By section, its share of the sum of those of the entry's stocks that it holds."""
-        numbers, ages, ciphers = entry.reports()
-        rows = np.append(self._rows, -1)[numbers.clip(max=len(self._rows))]
-        sections = np.append(self._sections, -1)[rows]
-        members = (sections == section for section in range(sections.max(initial=-1) + 1))
-        return [self._shares.total(rows[each], entry.tick - ages[each], ciphers[each]) for each in members]
+def fits(terms: Terms, pads: SharedPads) -> bool:
+    """Whether a stock has the right size."""
+    sizes = 4 * SHAPE.words, SEED_BYTES * sum(map(len, terms.groups)), SEAL_BYTES * GROUPS
+    return (len(pads.masked), len(pads.seeds), len(pads.seals)) == sizes
 
 
 def agreed(answers: Iterable[tuple[int, ...]]) -> tuple[int, ...] | None:

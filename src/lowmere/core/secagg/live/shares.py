@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from lowmere.core.secagg.field import P, Words
+from lowmere.core.secagg.field import WORD, P, Words
 from lowmere.core.secagg.live.values import BITS, CARRY_TICKS, NOT_COUNTED, TOP_LEVEL, Quantity
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import MAX_NOISE_KW, Refusal
@@ -176,6 +176,13 @@ class PadShares:
         if total < 0:
             raise Refusal("a report uses a pad of which this holder has no share")
         return total
+
+
+def carried_total(words: bytearray, spans_kw: Integers, ciphers: Integers, places: Integers) -> int:
+    """The replicas' share of the sum of span * level over these farms. Each has SLOT_BYTES of `words`."""
+    shares = np.frombuffer(words, WORD).reshape(-1, BITS)
+    total: int = _total(shares, spans_kw, places, 0 * places, ciphers[places], 1)
+    return total
 
 
 @numba.njit(cache=True)

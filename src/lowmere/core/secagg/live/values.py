@@ -75,15 +75,18 @@ class SumReading(NamedTuple):
 
     quantity: Quantity
     tick: int
-    taken_s: float  # when the farms were polled, on the feeder's clock
+    taken_s: float  # when its tick began, on the feeder's clock
     total_kw: float  # of each counted farm's last report, with noise
     noise_kw: float  # the standard deviation of the keepers' noise and the farms' rounding together
-    age: NDArray[np.uint8]  # the farm's counted report answers poll `tick - age`; or NOT_COUNTED
+    age: NDArray[np.uint8]  # the farm's counted report is for tick `tick - age`; or NOT_COUNTED
     least_kw: Floats  # the least that the farm can be adding to the total: its range's low, or 0
     is_beyond: Bools  # Its load is beyond its connection, by an amount that is not in the total.
     sections_kw: tuple[tuple[float, float], ...] = ()  # each section's total and deviation, if it has any
     is_doubted: Bools | None = None  # as by `is_load_doubted`. None if no farm is.
     is_far_beyond: Bools | None = None  # It `is_beyond`, and may be FAR_BEYOND. None if no farm is.
+    is_timed: bool = (
+        True  # If not, `taken_s` is only a new owner's estimate, and no increment may rest on it.
+    )
 
     @property
     def absent(self) -> NDArray[np.bool_]:
@@ -94,8 +97,11 @@ class SumReading(NamedTuple):
         """The reading of one section, whose farms have these places."""
         total_kw, noise_kw = self.sections_kw[section]
         by_farm = self.age[farms], self.least_kw[farms], self.is_beyond[farms]
-        marks = (None if each is None else each[farms] for each in (self.is_doubted, self.is_far_beyond))
-        return SumReading(self.quantity, self.tick, self.taken_s, total_kw, noise_kw, *by_farm, (), *marks)
+        doubted, far = (
+            None if each is None else each[farms] for each in (self.is_doubted, self.is_far_beyond)
+        )
+        figures = self.tick, self.taken_s, total_kw, noise_kw
+        return SumReading(self.quantity, *figures, *by_farm, (), doubted, far, self.is_timed)
 
 
 @numba.njit(cache=True)
@@ -125,7 +131,7 @@ def is_load_doubted(
 
 @numba.njit(cache=True)
 def is_summable(fresh, counted):  # type: ignore[no-untyped-def]
-    """Whether a sum may be opened over so many farms, of which `fresh` answered this tick's poll."""
+    """Whether a sum may be opened over so many farms, of which `fresh` reported in this tick."""
     return fresh >= MIN_SUM and 2 * fresh >= counted
 
 

@@ -1,0 +1,64 @@
+"""One epoch's keepers, as their owner knows them: their answers in this tick, and their record."""
+
+from collections.abc import Callable
+
+from lowmere.core.secagg.live.aggregator import agreed
+from lowmere.core.secagg.live.shares import Seat, Terms
+from lowmere.core.secagg.masked_sum import QUORUM
+
+FAILED_TICKS = 2  # in a row, after which a group is taken to have failed
+# A keeper's missed or false answers count for this much less with each tick. It is unreliable above the
+# second figure, which 15 misses in a row reach: a reconnection of two minutes is not worth a deal.
+MISS_DECAY, MOST_MISSES = 0.95, 10.5
+
+
+class Keepers:
+    """Believes a total on the word of two in a group, and notes which keepers let a tick down."""
+
+    def __init__(self, terms: Terms) -> None:
+        self.seats = {seat.card.site_id: seat for group in terms.groups for seat in group}
+        self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
+        self._answers: dict[str, tuple[int, ...]] = {}  # in this tick
+        self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
+
+    def add_answer(self, keeper: str, totals: tuple[int, ...]) -> None:
+        """Take a keeper's first answer for the tick."""
+        if keeper in self.seats:
+            self._answers.setdefault(keeper, totals)
+
+    def silent(self) -> list[str]:
+        """The keepers that have not answered in this tick."""
+        return [keeper for keeper in self.seats if keeper not in self._answers]
+
+    def totals(self) -> list[tuple[int, ...]]:
+        """Each group's totals; none until every group has agreed."""
+        totals = [total for group in self._groups if (total := self._agreed(group))]
+        return totals if len(totals) == len(self._groups) else []
+
+    def end_tick(self, was_asked: bool, is_behind: Callable[[str], bool]) -> None:
+        """Stop waiting for answers. `is_behind` says whether a keeper owes a sketch."""
+        for number, group in enumerate(self._groups):
+            sound = [keeper for keeper in group if not is_behind(keeper)]
+            if was_asked:
+                total, sound = self._agreed(group), [keeper for keeper in sound if keeper in self._answers]
+                if total is not None or len(sound) >= QUORUM:  # Of two that differ, either may be false.
+                    sound = [keeper for keeper in sound if self._answers[keeper] == total]
+            self._failures[number] = 0 if len(sound) >= QUORUM else self._failures[number] + 1
+            for keeper in group:
+                is_missed = keeper not in sound
+                self._misses[keeper] = MISS_DECAY * self._misses[keeper] + is_missed
+                if is_missed and self._failures[number] >= FAILED_TICKS:
+                    self._misses[keeper] = 1 / (1 - MISS_DECAY)
+        self._answers = {}
+
+    def unreliable(self) -> list[str]:
+        """The keepers that have often been silent or wrong."""
+        return [keeper for keeper in self.seats if self._misses[keeper] > MOST_MISSES]
+
+    def have_failed(self, is_there: Callable[[Seat], bool]) -> bool:
+        """Whether a group has stopped agreeing, or too few of its keepers are still there."""
+        fewest = min(sum(is_there(self.seats[keeper]) for keeper in group) for group in self._groups)
+        return max(self._failures) >= FAILED_TICKS or fewest < QUORUM
+
+    def _agreed(self, group: list[str]) -> tuple[int, ...] | None:
+        return agreed(self._answers[keeper] for keeper in group if keeper in self._answers)

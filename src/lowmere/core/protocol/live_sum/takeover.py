@@ -1,0 +1,95 @@
+"""What a new owner must learn before it goes on with a live sum. Times are its uptime."""
+
+import math
+
+from lowmere.core.live.ledger import OVERLAP_S
+from lowmere.core.protocol.live_sum.messages import Ready, TickReport
+from lowmere.core.protocol.live_sum.plan import SumPlan
+from lowmere.core.protocol.live_sum.record import SumRecord
+from lowmere.core.protocol.live_sum.tick import TickClock
+from lowmere.core.protocol.relay.messages import Asking, LastAsked, Resume, ToRelay
+from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.live.values import TICK_S
+
+REPLAY_S = 0.5  # from the takeover, for relays to replay their farms' last reports
+FIRST_WAIT_S = 3.0  # into its first tick, for the farms of a lost relay to try another
+SILENT_S = TICK_S + FIRST_WAIT_S  # with sessions but no reports, after which no farm's timer is running
+
+
+class AskedTicks:
+    """Keeps two owners from asking the keepers about one tick (P5): see relay/ticks.py."""
+
+    def __init__(self, now_s: float, majority: int) -> None:
+        """`majority` is of the replicas."""
+        self.last = 0  # that any owner is known to have asked about
+        self._began_s, self._majority = now_s, majority
+        self._relays: dict[str, None] = {}
+        self._answered: set[str] = set()  # replicas
+        self._outbox: list[tuple[str, ToRelay]] = []
+
+    def relay_linked(self, relay: str) -> None:
+        """Ask a relay what it has seen. Its name is its replica's, a slash, and anything."""
+        self._relays[relay] = None
+        self._outbox.append((relay, Resume()))
+
+    def relay_lost(self, relay: str) -> None:
+        """Tell a relay no more."""
+        self._relays.pop(relay, None)
+
+    def answered(self, relay: str, answer: LastAsked) -> None:
+        """Take a relay's answer."""
+        self._answered.add(relay.partition("/")[0])
+        self.last = max(self.last, answer.tick)
+
+    def is_free(self, clock: TickClock) -> bool:
+        """Whether no owner has asked about this tick. None can have, if it began after their leases."""
+        is_known = len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
+        return is_known and clock.tick > self.last
+
+    def asking(self, tick: int) -> None:
+        """Tell every relay."""
+        self.last = tick
+        self._outbox += [(relay, Asking(tick)) for relay in self._relays]
+
+    def outbox(self) -> list[tuple[str, ToRelay]]:
+        """Each message to send since the last call, with its relay."""
+        outbox, self._outbox = self._outbox, []
+        return outbox
+
+
+class Inheritance:
+    """The last owner's record, and what farms say until their reports have shown which tick is running."""
+
+    def __init__(self, now_s: float, record: SumRecord) -> None:
+        self.record = record
+        self.plan: SumPlan | None = None
+        self.greetings: dict[str, Ready] = {}  # of the farms that have sessions
+        self.reports: dict[
+            str, tuple[TickReport, float]
+        ] = {}  # each farm's newest, and when it reached a relay
+        self.due_s = self._replayed_s = now_s + REPLAY_S
+        self._give_up_s = math.inf
+
+    def add_report(self, site_id: str, report: TickReport, at_s: float) -> None:
+        """Keep a farm's report, unless it is a copy or is older."""
+        last = self.reports.get(site_id)
+        if not last or (report.tick, len(report.shares)) > (last[0].tick, len(last[0].shares)):
+            self.reports[site_id] = report, at_s
+
+    def clock(self, now_s: float) -> TickClock | None:
+        """The farms' clock, once enough have reported that no one farm can move it."""
+        if now_s < self._replayed_s or len(self.reports) < MIN_SUM:
+            return None
+        return TickClock.of_reports(now_s, ((report.tick, at_s) for report, at_s in self.reports.values()))
+
+    def is_in_vain(self, now_s: float) -> bool:
+        """Whether the farms have lost their stocks or their timers. Sets `due_s` for the next look."""
+        if now_s < self._replayed_s:
+            return False
+        if len(self.greetings) >= MIN_SUM:
+            is_stocked = 2 * sum(bool(ready.tagged) for ready in self.greetings.values()) >= len(
+                self.greetings
+            )
+            self._give_up_s = min(self._give_up_s, now_s + SILENT_S if is_stocked else now_s)
+        self.due_s = self._give_up_s
+        return now_s >= self._give_up_s
