@@ -91,13 +91,16 @@ class FarmLiveSum(Reporter):
         """The uptime of its next report. It has none until an owner has set its timer."""
         return min(self._next_s, self.polled.due_s)
 
+    @property
+    def tagged(self) -> tuple[int, ...]:
+        """The epochs in which it can report."""
+        return tuple(epoch for epoch, stock in self.stocks.items() if stock.receipt)
+
     def ready(self) -> Ready:
-        """What it tells an owner on connecting."""
+        """What it tells an owner on connecting. Call it for nothing else."""
         self._must_repeat = True
         names = *(stock.name for stock in self.stocks.values()), *self.polled.ready()
-        return Ready(
-            self.keeping.nonce, names, tuple(epoch for epoch, stock in self.stocks.items() if stock.receipt)
-        )
+        return Ready(self.keeping.nonce, names, self.tagged)
 
     def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
         """The reply, if there is one. Raises Refusal for a message that is impossible or too revealing."""
