@@ -20,7 +20,7 @@ On a measured fleet of 269 sites, whose floors come to 2.3% of the cap, the high
 
 **An independent check of the cost.** The floors' bound is the positive floors plus all the export that they hide, by day and by night. On a made-up feeder of 24 farms with a cap of 1,200 kW, it was 237 kW, of which 190 was export. A true night load of 1,400 kW, with no lift at all, stayed there with no page. Before, batteries held it under the cap for 105 minutes. Under a cap of 1,050 kW, batteries took it to 1,268 kW and no further, also with no page. On a branch of 700 kW the bound was 327 kW, of which 139 was export, against a true 849.
 
-The export part can't be there at night, but nothing that the owner holds shows when that is. The hourly sum bounds the sun only loosely, and a feeder's zone may be unstated. Each farm could declare the hours in which it never generates. That was not built, since updates and the check's state must stay as replicas of 0.6.0 read them during an upgrade.
+The export part can't be there at night, but nothing that the owner holds shows when that is. The hourly sum bounds the sun only loosely, and a feeder's zone may be unstated. So each farm now declares, once a day, the whole hours between which it generated in the last week, with one more on either side. Outside them its export is not part of the lift. A farm that gets this wrong can only cause discharge, as a false report could. Test: `tests/limits/test_sun_hours.py`.
 
 The same check found that a meter's "over the cap" made the whole sum count as sure. After 200 s at 102%, that paged for the rest of a quarter-hour whose mean was under 98%. The floors now stay unsure down to the cap. Test: `tests/live_loop/test_checking_meters.py`.
 

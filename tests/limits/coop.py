@@ -95,7 +95,13 @@ class Coop:
         declared = local.declared_peaks(farm, self.now)
         curtails = farm.site.site_id not in self.not_curtailing
         return LocalUpdate(
-            INITIAL_PARAMETERS, 0.0, 0.0, *declared[:3], curtails=curtails, gap_end=declared.gap_end
+            INITIAL_PARAMETERS,
+            0.0,
+            0.0,
+            *declared[:3],
+            curtails=curtails,
+            gap_end=declared.gap_end,
+            sun_hours=declared.sun_hours,
         )
 
     def _bids(self, row, candidate):

@@ -17,6 +17,7 @@ from lowmere.client.connection import Connection, Connector
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.grid.history import KEPT, UNSOUND
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.peaks import ALL_DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch, TickFromFarm, TickReport
@@ -229,6 +230,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["curtails"] = message.contribution.curtails is True
         fields["gap_end"] = message.contribution.gap_end or 0
         fields["imports"] = message.contribution.imports or 0
+        fields["sun_hours"] = list(message.contribution.sun_hours or ALL_DAY)
     if isinstance(message, MaskedShare):
         gaps = fields.pop("gaps")
         fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}

@@ -35,6 +35,7 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     curtails: bool | msgspec.UnsetType = msgspec.UNSET
     gap_end: int | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; likewise left out if 0
     imports: int | msgspec.UnsetType = msgspec.UNSET  # a number that changes when the farm imports readings
+    sun_hours: tuple[int, int] | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; left out if all day
 
 
 def flaw(update: LocalUpdate) -> str | None:
@@ -43,6 +44,8 @@ def flaw(update: LocalUpdate) -> str | None:
         return f"the step must hold {len(PARAMETERS)} values"
     if len(update.peaks) not in (0, 4 * DAY_PARTS):
         return f"the peaks must hold {DAY_PARTS} values or none"
+    if update.sun_hours and not all(0 <= hours <= 24 for hours in update.sun_hours):
+        return "the sun's hours must be from 0 to 24"
     scores = update.reward, update.violation, update.reward_change, update.violation_change
     if not all(map(math.isfinite, scores)):
         return "the reward and the violation must be finite"

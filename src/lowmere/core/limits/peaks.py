@@ -16,6 +16,7 @@ from lowmere.core.limits.scales import DAY_PARTS
 # Each figure is rounded up to a power of its grain, in kW. The more it says of one reading, the coarser.
 USUAL_GRAIN, HIGHEST_GRAIN, BEYOND_GRAIN = 1.1, 1.25, 2.0
 CONNECTION_SLACK = 1.1  # Load up to this many times the connection counts, but may be the meter's error.
+ALL_DAY = 0, 24
 
 
 class Declaration(NamedTuple):
@@ -25,6 +26,7 @@ class Declaration(NamedTuple):
     highest_kw: float = 0.0  # its declared peak: the week's highest demand
     has_sun: bool = True  # whether it generated anything in that week. If not, it has nothing to export.
     gap_end: int = 0  # the `last_gap_end` of the last seven days
+    sun_hours: tuple[int, int] = ALL_DAY  # the first hour in UTC in which it may generate, and for how many
 
 
 def declaration(site: Site, history: MeterHistory, now: int, unmeasured_kw: float = 0.0) -> Declaration:
@@ -37,7 +39,7 @@ def declaration(site: Site, history: MeterHistory, now: int, unmeasured_kw: floa
     )
     if latest.known < DAY and load_kw <= import_kw:
         return Declaration()
-    usual_kw = possible_demand_kw(site, week).mean(0)
+    usual_kw, sun_hours = possible_demand_kw(site, week).mean(0), _sun_hours(week)
     if week.known < DAY:
         week, usual_kw = latest, np.roll(possible_demand_kw(site, latest).mean(0), now % DAY)
     highest_kw = rounded_up(possible_demand_kw(site, week).max() + unmeasured_kw, HIGHEST_GRAIN).clip(
@@ -50,7 +52,18 @@ def declaration(site: Site, history: MeterHistory, now: int, unmeasured_kw: floa
     peaks_kw = rounded_up(usual_kw.reshape(DAY_PARTS, -1).max(1), USUAL_GRAIN)
     has_sun = bool(week.solar_kw.any() or latest.solar_kw.any())
     peaks = pack(np.minimum(peaks_kw, highest_kw))
-    return Declaration(peaks, float(highest_kw), has_sun, last_gap_end(latest, now))
+    return Declaration(peaks, float(highest_kw), has_sun, last_gap_end(latest, now), sun_hours)
+
+
+def _sun_hours(week: Week) -> tuple[int, int]:
+    """All but the longest night of a week that ends at midnight. That is cut short, since days lengthen."""
+    is_dark = (week.is_sound.any(0) & ~week.solar_kw.any(0)).reshape(24, -1).all(1)
+    is_dark &= np.roll(is_dark, 1) & np.roll(is_dark, -1)
+    if is_dark.all() or not is_dark.any():
+        return ALL_DAY
+    sunny = np.flatnonzero(~is_dark)
+    nights = np.diff(sunny, prepend=sunny[-1] - 24) - 1  # before each sunny hour
+    return int(sunny[nights.argmax()]), int(24 - nights.max())
 
 
 def long_gaps(week: Week) -> Bools:

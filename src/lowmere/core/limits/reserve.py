@@ -22,12 +22,12 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import Bools, Floats, unpack
 from lowmere.core.grid.history import WEEK_DAYS
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
-from lowmere.core.limits.peaks import CONNECTION_SLACK
+from lowmere.core.limits.peaks import ALL_DAY, CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
 from lowmere.core.limits.worst_days import WorstDays, highest_near_kw
 from lowmere.core.secagg.keepers import MIN_SUM
-from lowmere.core.secagg.ranges import GridConnection
+from lowmere.core.secagg.ranges import GridConnection, Integers
 
 # In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can raise the sum, which
 # stops charging. An overload within it gets no discharge or alarm.
@@ -63,6 +63,7 @@ class FarmBounds(NamedTuple):
     losses: float
     uninstalled_kw: float
     lifted_kw: Floats  # the most that its floor adds to a live sum, with the export that it hides
+    sun_hours: Integers  # farm x 2: the first hour in which it may export, and for how many
     is_disproved: Bools  # The last round caught it cheating in the secure sum.
     groups: tuple[FarmGroup, ...] = ()  # No farm is in two. Only the live loop uses them.
 
@@ -70,6 +71,12 @@ class FarmBounds(NamedTuple):
     def is_over_listing(self) -> Bools:
         """The farms that are named for declaring clearly more than their connections."""
         return self.beyond_kw > CONNECTION_SLACK * self.import_kw - self.import_kw
+
+    def may_export(self, slot: int) -> Bools:
+        """The farms that have not declared this time of day to be in their night."""
+        first, count = self.sun_hours.T
+        may_export: Bools = (slot // INTERVALS_PER_HOUR - first) % 24 < count
+        return may_export
 
     def charging_kw(self, farms: Bools, allowance: Floats) -> Floats:
         """By slot, the most that these farms charge under an allowance."""
@@ -128,6 +135,7 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
         feeder.losses,
         feeder.uninstalled_kw,
         (floor_kw + _connections_kw(feeder, state.sunless)[1]).clip(0),
+        np.array([state.sun_hours.get(site_id, ALL_DAY) for site_id in ids], np.int64).reshape(-1, 2),
         np.isin(ids, state.disproved),
     )
 

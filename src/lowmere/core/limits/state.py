@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
 from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.limits.peaks import Declaration
+from lowmere.core.limits.peaks import ALL_DAY, Declaration
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 from lowmere.core.limits.worst_days import WorstDays
 
@@ -46,6 +46,7 @@ class CheckState(msgspec.Struct, frozen=True):
     usual_price: bytes = b""  # as in `SafetyLimits`
     sold_kw: bytes = b""  # by slot, the room that the last round had for sale
     sunless: tuple[str, ...] = ()  # the farms that have declared that they generate nothing, or sleep
+    sun_hours: dict[str, tuple[int, int]] = {}  # as in `Declaration`, unless that is all day
     branches_sold_kw: dict[str, bytes] = {}  # as `sold_kw`, by branch
     branches_usual_price: dict[str, bytes] = {}
     # For the feeder, under "", and by branch: the solar that kept it under its cap, by slot, at its last sum.
@@ -97,11 +98,11 @@ class CheckState(msgspec.Struct, frozen=True):
         is_possible = ((figures_kw >= 0) & (figures_kw <= 4 * MAX_READING_KW)).all(1)
         peaks, highest_kw = dict(self.peaks), dict(self.highest_kw)
         has_sun = dict.fromkeys(self.sunless, False)
-        unread = dict(self.unread)
+        unread, sun_hours = dict(self.unread), dict(self.sun_hours)
         older = set(self.older_peaks if now // DAY == self.peaks_day else self.peaks)
         for site_id, each in compress(new.items(), np.ravel(is_possible)):
             older.discard(site_id)
-            peaks[site_id], highest_kw[site_id], has_sun[site_id], gap_end = each
+            peaks[site_id], highest_kw[site_id], has_sun[site_id], gap_end, sun_hours[site_id] = each
             gap_end = min(max(gap_end, 0), now)
             unread[site_id] = gap_end, (until := self.lost_until(site_id, gap_end, now))
             if now < until:
@@ -116,6 +117,7 @@ class CheckState(msgspec.Struct, frozen=True):
             older_peaks=tuple(site_id for site_id in ids if site_id in older),
             unread={site_id: unread[site_id] for site_id in ids if any(unread.get(site_id, ()))},
             sunless=tuple(site_id for site_id in ids if not has_sun.get(site_id, True)),
+            sun_hours={each: sun_hours[each] for each in ids if sun_hours.get(each, ALL_DAY) != ALL_DAY},
         )
 
     def with_curtailing(self, feeder: Feeder, declared: Mapping[str, bool]) -> "CheckState":

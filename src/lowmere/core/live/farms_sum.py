@@ -10,7 +10,8 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.reserve import FarmBounds, reserve
 from lowmere.core.live.backfill import WorstDraw
 from lowmere.core.live.beyond_listings import most_beyond_kw, told_beyond_kw
@@ -67,8 +68,9 @@ class FarmsSum:
         return dict(self._reserved[1]), self._reserved[2]
 
     def _lifted_kw(self, reading: SumReading) -> float:
-        """The most that floors can have added to the reports of the farms that are present."""
-        floors_kw = (reading.least_kw - self._lowest_kw).clip(0)
+        """The most that floors can have added to the reports of the present farms. None exports by night."""
+        may_export = self.bounds.may_export(int(reading.taken_s // INTERVAL_S) % DAY)
+        floors_kw = (reading.least_kw - may_export * self._lowest_kw).clip(0)
         return (1 + self.bounds.losses) * float(floors_kw @ ~reading.absent)
 
     def flows(self, reading: SumReading, seen: Measurement, cap_kw: float) -> tuple[Flow, Flow]:

@@ -14,7 +14,7 @@ from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.limits.check import CheckResult, after_gap, check_round
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.limits.peaks import Declaration
+from lowmere.core.limits.peaks import ALL_DAY, Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.limits.summed import LAYOUT
@@ -73,7 +73,9 @@ class CheckedMerge:
             self._rule.strategy, active.parameters, in_order, known.rule_state
         )
         declared = {
-            site_id: Declaration(each.peaks, each.highest_kw, each.has_sun, each.gap_end or 0)
+            site_id: Declaration(
+                each.peaks, each.highest_kw, each.has_sun, each.gap_end or 0, each.sun_hours or ALL_DAY
+            )
             for site_id, each in updates.items()
         }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))

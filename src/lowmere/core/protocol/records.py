@@ -39,6 +39,8 @@ class Opened(Record, frozen=True):
 class Accepted(Record, frozen=True):
     """A batch of updates that count in this round, by farm."""
 
+    FORMAT: ClassVar[int] = 3
+
     contributions: dict[str, LocalUpdate]
 
 

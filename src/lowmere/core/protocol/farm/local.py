@@ -44,7 +44,7 @@ from lowmere.core.limits.envelope import (
     planned_limit_kw,
 )
 from lowmere.core.limits.gaps import Gaps
-from lowmere.core.limits.peaks import Declaration, declaration
+from lowmere.core.limits.peaks import ALL_DAY, Declaration, declaration
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import farms_gaps, farms_values
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
@@ -150,6 +150,7 @@ def local_update(
     declared = declared_peaks(farm, now)
     tariff = prices(outlook, now - DAY, 2 * DAY)
     figures = declared._asdict() | {"gap_end": declared.gap_end or UNSET}
+    figures["sun_hours"] = UNSET if declared.sun_hours == ALL_DAY else declared.sun_hours
     no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step
@@ -240,7 +241,7 @@ def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()
 def declared_peaks(farm: LocalFarm, now: int) -> Declaration:
     """What the farm declares in interval `now`. Solar that is not proved may be there, whatever it reads."""
     declared = declaration(farm.site, farm.history, now, _unmeasured_kw(farm))
-    return declared if farm.scale is Scale.PROVED else declared._replace(has_sun=True)
+    return declared if farm.scale is Scale.PROVED else declared._replace(has_sun=True, sun_hours=ALL_DAY)
 
 
 def _unmeasured_kw(farm: LocalFarm) -> float:
