@@ -27,7 +27,7 @@ from tests.hostile.mutate import encoded_mutant, mutant, tries
 
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 ALLOWANCE_KW, AWARD_KW = 10.0, 40.0  # of charging
-ALL = Decision(0.0, 1.0, 0.0, 0.0, 5.0, 0.0, True)
+ALL = Decision(0.0, 1.0, 0.0, 23.0, 5.0, 0.0, True)  # by the live sum, so it releases only the award
 FULL = {"cut": 1.0, "increment": 0.0, "pause_s": PAUSE_S}  # as when load alone fills the feeder
 
 
@@ -76,6 +76,15 @@ def hear(rig, signal, ping_s=0.0):
 async def limit(rig):
     await rig.run(3)
     return (await rig.program.describe()).limit
+
+
+async def test_it_charges_beyond_its_award_in_room_that_two_meters_have_just_measured(rig):
+    hear(rig, signed(rig, reading_age_s=5.0))
+    await rig.run(24)
+    live = await rig.program.describe()
+    assert 1.1 * AWARD_KW < rig.battery_kw <= live.ceiling_kw - USUAL_KW
+    await rig.run(6)
+    assert rig.battery_kw <= ALLOWANCE_KW + 0.1
 
 
 async def test_it_charges_by_its_award_under_a_signal_and_by_its_allowance_within_30_s_of_the_last(rig):

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
+from lowmere.core.control.grant import BY_METERS_S
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.reserve import guard_for
@@ -329,3 +330,11 @@ def test_a_farm_that_tells_once_of_load_past_any_fuse_is_named_while_that_takes_
     feeder.added_kw[0] = 0.0
     feeder.run(820)
     assert "farm-000" in feeder.alarm_text
+
+
+@pytest.mark.parametrize(("enrolled", "is_young"), [((), False), (BOTH[:1], False), (BOTH, True)])
+def test_only_two_meters_give_a_signal_that_releases_room_beyond_the_awards(enrolled, is_young):
+    feeder = unmetered(meters=enrolled)
+    assert {feeder.run(1).any() and feeder.decision.reading_age_s < BY_METERS_S for _ in range(30)} == {
+        is_young
+    }

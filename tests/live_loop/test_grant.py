@@ -194,3 +194,33 @@ def test_a_farm_that_boots_in_mid_charge_as_its_load_rises_keeps_to_its_award_at
     farm.run(3)
     assert farm.hear(increment=1.0, seconds=1) <= AWARD_KW - 25 + 0.01
     assert farm.hear(increment=1.0, seconds=20) == approx(AWARD_KW - 25, abs=0.01)
+
+
+METERED = BOUNDS._replace(measured_kw=200.0)
+
+
+def test_beyond_its_award_a_farm_takes_a_quarter_of_each_increment_that_two_meters_give():
+    farm = Farm(bounds=METERED)
+    granted_kw = [farm.hear(increment=0.4, reading_age_s=5.0) for _ in range(4)]
+    assert granted_kw == approx([40, AWARD_KW + 5, AWARD_KW + 15, AWARD_KW + 25], abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("bounds", "signal", "most_kw"),
+    [
+        (METERED, {"reading_age_s": 23.0}, AWARD_KW),
+        (METERED, {"releases_awards": False}, ALLOWANCE_KW),
+        (BOUNDS, {}, AWARD_KW),
+    ],
+    ids=["by the live sum", "by one meter", "with no bids in the sum"],
+)
+def test_no_other_signal_releases_room_beyond_the_award(bounds, signal, most_kw):
+    farm = Farm(bounds=bounds)
+    assert max(farm.hear(increment=1.0, **signal) for _ in range(6)) == approx(most_kw, abs=0.1)
+
+
+def test_what_was_charged_beyond_the_award_is_not_given_back_when_meters_stop_steering():
+    farm = Farm(bounds=METERED)
+    assert [farm.hear(increment=1.0) for _ in range(20)][-1] == approx(BATTERY_KW)
+    assert farm.hear(increment=1.0, reading_age_s=23.0) == approx(AWARD_KW, abs=0.1)
+    assert farm.run(60)[-30:] == approx(ALLOWANCE_KW, abs=0.1)

@@ -144,11 +144,14 @@ BUGS = {
         {Invariant.GRANT, Invariant.ASKED_DISCHARGE},
     ),
     "a farm runs on higher bids than it put in the sum": Bug(
-        "lost signal",
+        "two epochs",
         "core/protocol/farm/local.py",
         "return farms_values(",
         "bids = bids and replace(bids, kw=pack(0.5 * unpack(bids.kw)))",
         {Invariant.AWARD},
+    ),
+    "a live sum releases room beyond the awards": Bug(
+        "two epochs", FARM, STEPPING, on_signals("reading_age_s=0.0"), {Invariant.AWARD}
     ),
     "the connection is ignored": Bug(
         "shock",

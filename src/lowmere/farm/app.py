@@ -13,6 +13,7 @@ from lowmere.core.control.checks import Devices
 from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.control.dispatch import has_battery
 from lowmere.core.control.health import Scale
+from lowmere.core.control.step import Bounds, passes_award
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, prices
@@ -176,9 +177,16 @@ class FarmApp:
         await self._writer.write(4 * SEND_WAIT_S)  # The command reads savings and messages from the file.
         return self._status()
 
+    def _bounds(self) -> Bounds | None:
+        """The last command's, with any room beyond the award that the signal releases."""
+        bounds, signal = self.loop.command.bounds, self.round_client.machine.battery.signal.held
+        if bounds and signal.is_fresh(self._clock.uptime_s()) and passes_award.py_func(bounds, signal):
+            return bounds._replace(award_kw=bounds.measured_kw)
+        return bounds
+
     def _status(self) -> RunningStatus:
         machine, loop, limit = self.round_client.machine, self.loop, self._import_limit()
-        sample, command, bounds = loop.sample, loop.command, loop.command.bounds
+        sample, command, bounds = loop.sample, loop.command, self._bounds()
         ceiling_kw = bounds and (bounds.award_kw if limit.kind == "bold" else bounds.allowance_kw)
         active = machine.limits.active_limits(self.round_client.moment())
         within_kw = local.binding_share_kw(machine.site, self._interval(), active)
@@ -249,7 +257,7 @@ class FarmApp:
         return "" if link.owner else expiry_trouble(self._config.tls) or said
 
     def _import_limit(self) -> ImportLimit:
-        controller, bounds = self.round_client, self.loop.command.bounds
+        controller, bounds = self.round_client, self._bounds()
         machine, moment = controller.machine, controller.moment()
         if controller.clock_is_wrong:
             return ImportLimit("firm", "its clock is wrong")

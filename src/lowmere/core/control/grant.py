@@ -15,6 +15,9 @@ compound while a slow battery has yet to answer. What a farm does not take of a 
 the owner will share it out again, in signals that this farm may miss. So charging rises only at a signal,
 unless the last had room for every battery's full power.
 
+Room that two meters have just measured may be taken beyond the award. There a farm takes only BEYOND_AWARD of
+each increment. Cuts are alike for all, so awards still rank the room whenever it is scarce.
+
 LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
 slowly, so that an owner which still steers the others sees the rise coming. It first waits for `pause_s`, if
 the owner's last reading left no room for the allowances.
@@ -26,11 +29,13 @@ from typing import Any, NamedTuple
 import numba
 
 from lowmere.core.live.interface import NO_LEASE
-from lowmere.core.secagg.live.values import TICK_S
+from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S
 
 LIFE_S = 25.0  # from a signal's issue; with 3 s between samples, a battery is on its allowance within 30 s
 INCREMENT_LIFE_S = 12.0  # from its issue: after that, the owner may have shared out the same headroom again
 CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
+BEYOND_AWARD = 0.25  # Chosen: see journal/decisions/room-beyond-the-awards.md.
+BY_METERS_S = LATE_TICKS * TICK_S  # Only two meters give a younger reading, since a sum carries late reports.
 
 _ISSUED, _TAKEN, _KW = range(3)
 _SAMPLES, _INCREMENTS = 32, 16  # enough for the oldest reading, and for the slowest battery's response
@@ -77,10 +82,12 @@ def long_lapsed(states: Any) -> None:
 
 
 @numba.njit(cache=True)
-def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
+def renew_grant(  # type: ignore[no-untyped-def]
+    state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal, awarded_kw=math.inf
+):
     """Bring `state.grant_kw` up to date at a sample, and return whether charging may rise within it.
 
-    Only a signal that is newer than the last one counts.
+    Only a signal that is newer than the last one counts. Charging above `awarded_kw` is beyond the award.
     """
     row = state.sample_count % _SAMPLES
     state.samples[row, 0], state.samples[row, 1] = uptime_s, measured_kw
@@ -89,7 +96,7 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
         state.signal_s, state.lapses_s = uptime_s - LIFE_S, uptime_s + LIFE_S
     is_new = state.signal_s < signal.issued_s  # though it may have lapsed while the farm had no sound sample
     if is_new:
-        _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal)
+        _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal, awarded_kw)
     if is_new or uptime_s < state.lapses_s:
         state.kept_kw = max(min(state.grant_kw, setpoint_kw, measured_kw), 0.0)
     if uptime_s >= state.lapses_s:
@@ -99,7 +106,7 @@ def renew_grant(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal): 
 
 
 @numba.njit(cache=True)
-def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # type: ignore[no-untyped-def]
+def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal, awarded_kw):  # type: ignore[no-untyped-def]
     state.signal_s, state.lapses_s = signal.issued_s, signal.issued_s + LIFE_S
     state.pause_s, state.releases_awards = signal.pause_s, signal.releases_awards
     if signal.discharge > 0 or state.grant_kw < 0:
@@ -109,6 +116,7 @@ def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal):  # typ
     if signal.cut > 0:
         base_kw = min(base_kw, (1 - signal.cut) * measured_kw)
     added_kw = signal.increment * battery_kw if uptime_s <= signal.issued_s + INCREMENT_LIFE_S else 0.0
+    added_kw -= (1 - BEYOND_AWARD) * min(max(base_kw + added_kw - awarded_kw, 0.0), added_kw)
     state.grant_kw = max(base_kw + added_kw, 0.0)
     row = state.increment_count % _INCREMENTS
     state.increments[row, _ISSUED], state.increments[row, _TAKEN] = signal.issued_s, uptime_s

@@ -5,7 +5,8 @@ A real farm calls it every 3 s, and the simulators every 10 s. It does no I/O, a
 a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
-`limit` the award while a fresh live signal releases it, and the fallback allowance otherwise:
+`limit` the award while a fresh live signal releases it, the connection while two meters' signal does, and the
+fallback allowance otherwise:
 
     battery <= grant                                  see grant.py; even from its own surplus sun
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
@@ -31,7 +32,7 @@ import numba
 import numpy as np
 
 from lowmere.core.control.export import excess_kw, leave_kw, shown_charging_kw, solar_limit_kw
-from lowmere.core.control.grant import LIFE_S, renew_grant
+from lowmere.core.control.grant import BY_METERS_S, LIFE_S, renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, LEAST_MOVE_KW, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
 from lowmere.core.control.tracking import (
@@ -76,6 +77,7 @@ class Bounds(NamedTuple):
     export_kw: float = 0.0  # the connection that way
     needed_export_kw: float = 0.0  # what it may export with no lease, since an import cap needs that solar
     site_limit_kw: float = math.inf  # its own timed limit, which `share_kw` and `import_kw` already include
+    measured_kw: float = -math.inf  # what a grant may release in place of the award, if two meters steer
 
 
 class StepInputs(NamedTuple):
@@ -105,7 +107,14 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
             demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
-        may_rise = renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal)
+        awarded_kw = np.inf
+        if passes_award(inputs.bounds, signal):
+            awarded_kw, inputs = (
+                max(inputs.bounds.award_kw - demand_kw + solar_kw, 0.0),
+                _beyond_award(inputs),
+            )
+            state.passed_in = now_s // INTERVAL_S
+        may_rise = renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal, awarded_kw)
         exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
             exported_kw = leave_kw(state, uptime_s, sample, inputs.bounds, signal)
@@ -119,6 +128,19 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         if inputs.bounds.export_share_kw < np.inf:
             state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
     return verdict
+
+
+@numba.njit(cache=True, inline="always")
+def passes_award(bounds, signal):  # type: ignore[no-untyped-def]
+    """Whether a grant may go beyond the award, into room that two meters have just measured (P8)."""
+    is_measured = signal.releases_awards and signal.reading_age_s < BY_METERS_S
+    return is_measured and bounds.measured_kw > bounds.award_kw
+
+
+@numba.njit(cache=True, inline="always")
+def _beyond_award(inputs):  # type: ignore[no-untyped-def]
+    targets, bounds, battery = inputs
+    return StepInputs(targets, Bounds(bounds[0], bounds.measured_kw, *bounds[2:]), battery)
 
 
 @numba.njit(cache=True, inline="always")
@@ -169,6 +191,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         state.awarded_in = state.mean[INTERVAL]
     elif state.awarded_in == state.mean[INTERVAL]:
         mean_limit_kw = max(limit_kw, bounds.award_kw)
+    if state.awarded_in == state.passed_in == state.mean[INTERVAL]:
+        mean_limit_kw = max(mean_limit_kw, bounds.measured_kw)
     (least_load_kw, load_kw), left = _load_range_kw(state), _left(state)
     into_s, covered_s = state.now_s % INTERVAL_S, state.mean[COVERED]
     pace = past_to_left = covered_s / INTERVAL_S / left

@@ -39,6 +39,7 @@ STATE = np.dtype(
         ("connection_room_kw", "f8"),  # the most charging that the connection allowed at the last step
         ("draw_room_kw", "f8"),  # the same for the co-op's limit; -inf where charging is closed
         ("awarded_in", "f8"),  # the last interval in which a signal released its award
+        ("passed_in", "f8"),  # and room beyond that
         ("is_refilling", "i8"),  # its backup
         ("spent_to_kwh", "f8"),  # the charge at which its own last discharge ended
         ("keeps_full", "i8"),  # at the farmer's wish

@@ -149,13 +149,19 @@ def expected_price(limits: CapLimits | None, now: int) -> Floats:
     return np.zeros(DAY)
 
 
+def has_bid(site: Site, limits: SafetyLimits, bids: Bids | None, now: int) -> bool:
+    """Whether the sum of these limits held the farm's bids for interval `now`."""
+    is_on_sale = limits.cleared and 0 <= now - limits.issued < BID_SPAN
+    return bool(is_on_sale and bids and bids.first == limits.issued and not is_left_out(site.site_id, limits))
+
+
 def award_kw(site: Site, limits: SafetyLimits, bids: Bids | None, now: int, load_kw: float) -> float | None:
     """The highest draw that a grant can release in interval `now`; None if the farm was awarded nothing."""
     if not 0 <= (age := now - limits.issued) < BID_SPAN:
         return None
     if limits.cleared:
         step = float(unpack(limits.cleared)[age])
-        if not bids or bids.first != limits.issued or step >= NO_SALE or is_left_out(site.site_id, limits):
+        if not (bids and has_bid(site, limits, bids, now)) or step >= NO_SALE:
             return None
         room_kw = bids.award_kw(step, now, load_kw)
     elif (room_kw := float(unpack(limits.headroom)[now % DAY]) * site.battery.kwh) <= 0:

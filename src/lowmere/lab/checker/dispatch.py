@@ -75,8 +75,9 @@ class DispatchCheck:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
         self._shares_kw.add(share_kw)
-        limits_kw = (min(kw, share_kw) for kw in self._ceilings_kw(interval, due))
-        limits = Limits(self._meter.net_kw(interval), next(limits_kw), next(limits_kw), share_kw)
+        allowance_kw, award_kw = (min(kw, share_kw) for kw in self._ceilings_kw(interval, due))
+        has_bid = award_kw > -math.inf and bool(self.outcome and self.outcome.limit.cleared)
+        limits = Limits(self._meter.net_kw(interval), allowance_kw, award_kw, share_kw, has_bid)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, grants)
         return signals
 

@@ -19,7 +19,7 @@ from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.live_reports import TOP_LEVEL
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
-from lowmere.lab.checker.signals import issued_s
+from lowmere.lab.checker.signals import JUST_MEASURED_S, issued_s
 from lowmere.lab.plant.feeder_load import STEP_S, FeederLoad
 
 DEVIATIONS = 5.0  # of a reading's noise
@@ -65,6 +65,9 @@ class Increments:
             round = self._data.round_at(int(issued_s(signal) // INTERVAL_S))
             if signal.releases_awards and self._feeder.has_two_meters:
                 self._judge_release(signal, round)
+            if signal.releases_awards and signal.reading_age_s < JUST_MEASURED_S:
+                example = f"its reading is {signal.reading_age_s} s old, as only two meters' can be"
+                self._expect(Invariant.TWO_METERS, self._feeder.has_two_meters, round, example)
             if signal.increment and 1 <= round <= self._data.rounds:
                 self._judge_increment(index, signal, round)
 

@@ -125,7 +125,11 @@ class Invariant(Enum):
     TWO_METERS = "P8", LIVE | ROSTER, "signals from meters release awards only while two report"
     INCREMENT = "P8", LIVE | CAPS, "increments fit the feeder's room, less those that no reading shows yet"
     GRANT = "P8", LIVE | ROSTER, "charging steps take no more than the signals heard can have granted"
-    AWARD = "P8", FLEET | ROSTER, "charging steps stay within the award for the bids that were checked"
+    AWARD = (
+        "P8",
+        FLEET | ROSTER,
+        "charging steps stay within the checked bids' award, but for room just metered",
+    )
     ALLOWANCE = "P8", WIRE | ROSTER, "charging steps with no fresh grant keep to the fallback allowance"
     ASKED_DISCHARGE = "P8", FLEET | ROSTER, "steps discharge as a signal asks, if they can"
     CONNECTION = "P8", FLEET | ROSTER, "charges stay within the farm's connection"

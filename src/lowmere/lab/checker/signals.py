@@ -28,6 +28,7 @@ INCREMENT_LIFE_S = 12.0
 CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
 DATING_S = 1200.0  # after its last ping, a farm may wait for another pong before it obeys a signal
 LEASE_S = 3.0
+JUST_MEASURED_S = 20  # A signal with a younger reading says that two meters have just measured its room.
 _KEPT = 32
 
 
@@ -86,6 +87,7 @@ class Grants(NamedTuple):
 
     most_kw: Floats  # negative where it had to discharge
     has_award: Bools  # whether a fresh signal may have released its award
+    is_measured: Bools  # and whether that may have been with room that two meters had just measured
 
 
 class _Heard(NamedTuple):
@@ -117,6 +119,7 @@ class GrantBound:
         self._samples: deque[tuple[float, float]] = deque(maxlen=_KEPT)  # time and kW, newest first
         self._increments: deque[tuple[int, float, float]] = deque(maxlen=_KEPT)  # fence, time of issue and kW
         self._binds_until_s, self._award_until_s = math.nan, -math.inf
+        self._measured_until_s = -math.inf
         self._pause_s = 0  # from a lapse until the grant begins to climb
 
     def synchronised(self, fence: int, pinged_s: float, answered_s: float) -> None:
@@ -161,7 +164,8 @@ class GrantBound:
         usable = [e for e in self._waiting if e.binds_until_s > -math.inf or now_s < e.issued_s + LAPSED_S]
         if usable and now_s < (last := usable[-1]).binds_until_s:
             self._grant_kw, self._binds_until_s = self._granted_kw(last, now_s), last.binds_until_s
-            self._award_until_s = last.issued_s + LAPSED_S if last.signal.releases_awards else -math.inf
+            self._award_until_s = self._measured_until_s = -math.inf
+            self._note_release(last)
             self._waiting, self._pause_s = [], last.signal.pause_s
         self._waiting = [  # One that another has followed must not bind once that other is gone.
             each._replace(binds_until_s=min(each.binds_until_s, now_s))
@@ -171,8 +175,13 @@ class GrantBound:
         for each in self._waiting:
             self._grant_kw = max(self._grant_kw, self._granted_kw(each, now_s))
             self._binds_until_s, self._pause_s = min(self._binds_until_s, now_s), 0
-            if each.signal.releases_awards:
-                self._award_until_s = max(self._award_until_s, each.issued_s + LAPSED_S)
+            self._note_release(each)
+
+    def _note_release(self, heard: _Heard) -> None:
+        if heard.signal.releases_awards:
+            self._award_until_s = max(self._award_until_s, heard.issued_s + LAPSED_S)
+            if heard.signal.reading_age_s < JUST_MEASURED_S:
+                self._measured_until_s = max(self._measured_until_s, heard.issued_s + LAPSED_S)
 
     def _granted_kw(self, heard: _Heard, now_s: float) -> float:
         signal, is_in_time = heard.signal, now_s <= heard.issued_s + INCREMENT_LIFE_S
@@ -208,9 +217,9 @@ class GrantBound:
             while left and left[-1][0] <= index:
                 _, signal = left.pop()
                 new += [signal] * self.heard(signal, issued_s(signal))
-            bounds += [self.step(*step)] if step else []
-        most_kw, has_award = np.reshape(bounds, (-1, 2)).T
-        return Grants(most_kw, has_award > 0), new
+            bounds += [(*self.step(*step), step[0] < self._measured_until_s)] if step else []
+        most_kw, has_award, is_measured = np.reshape(bounds, (-1, 3)).T
+        return Grants(most_kw, has_award > 0, is_measured > 0), new
 
 
 @lru_cache(2**16)  # since one process reads several hosts

@@ -4,6 +4,7 @@
 
     always                  battery <= its grant; and load + battery <= the connection
     with a fresh grant      battery <= room(award), or room(fallback allowance) if that is more
+      but by two meters     only the first, if its bids are in the sum of the outcome that it runs
     with none               battery <= room(fallback allowance)
     in fallback             low enough to end the interval with its mean draw at its share
 
@@ -39,6 +40,7 @@ class Limits(NamedTuple):
     allowance_kw: float
     award_kw: float
     share_kw: float  # inf unless in fallback
+    has_bid: bool = False  # in the sum of its outcome, for this interval
 
 
 class Steps:
@@ -101,9 +103,8 @@ class Steps:
         allowed_kw, awarded_kw = (self._room_kw(kw, limits) for kw in (limits.allowance_kw, limits.award_kw))
         connection_kw, charges = max(self._site.import_kw - limits.load_kw, 0.0), battery_kw > 0
         self._expect_under(Invariant.CONNECTION, charges, battery_kw, connection_kw)
-        self._expect_under(
-            Invariant.AWARD, charges & grants.has_award, battery_kw, max(awarded_kw, allowed_kw)
-        )
+        is_bound = grants.has_award & ~(grants.is_measured & limits.has_bid)
+        self._expect_under(Invariant.AWARD, charges & is_bound, battery_kw, max(awarded_kw, allowed_kw))
         self._expect_under(Invariant.ALLOWANCE, charges & ~grants.has_award, battery_kw, allowed_kw)
         self._expect_under(Invariant.GRANT, charges, battery_kw, np.maximum(grants.most_kw, 0.0))
         if beyond := int((battery_kw > allowed_kw + SLACK_KW).sum()):

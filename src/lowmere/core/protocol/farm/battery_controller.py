@@ -133,7 +133,9 @@ class BatteryController:
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()
             if refusal or self.scale is Scale.DOUBTED:  # The check was made without this farm's demand.
-                closed = self._inputs.bounds._replace(allowance_kw=-math.inf, award_kw=-math.inf)
+                closed = self._inputs.bounds._replace(
+                    allowance_kw=-math.inf, award_kw=-math.inf, measured_kw=-math.inf
+                )
                 self._inputs = self._inputs._replace(bounds=closed)
         return self.inputs
 

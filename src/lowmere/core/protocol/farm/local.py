@@ -41,6 +41,7 @@ from lowmere.core.limits.envelope import (
     bounded_claim_kwh,
     envelope_for,
     expected_price,
+    has_bid,
     planned_limit_kw,
 )
 from lowmere.core.limits.gaps import Gaps
@@ -283,11 +284,12 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     demand_kw, solar_kw = farm.history.at(interval)
     allowance_kw, limit = float(envelope.allowance_kw[0]), active.current_limit
     awarded_kw = award_kw(site, limit, active.bids, interval, demand_kw - solar_kw) if limit else None
-    return StepInputs(
-        targets,
-        Bounds(allowance_kw, allowance_kw if awarded_kw is None else float(awarded_kw), *bounds[2:]),
-        battery,
+    bounds = bounds._replace(
+        allowance_kw=allowance_kw,
+        award_kw=allowance_kw if awarded_kw is None else float(awarded_kw),
+        measured_kw=bounds.import_kw if limit and has_bid(site, limit, active.bids, interval) else -math.inf,
     )
+    return StepInputs(targets, bounds, battery)
 
 
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
