@@ -107,3 +107,8 @@ def test_meters_pay_where_one_connection_is_much_of_the_cap():
     small, large = room_taken(changed([0], import_kw=1500)), room_taken(replace(FEEDER, cap_kw=45_000.0))
     assert small.meters_would_pay and not large.meters_would_pay
     assert large.losses_kw == pytest.approx(45_000 - 45_000 / 1.03) and small.one_absent_kw == 1500
+
+
+def test_one_site_that_exports_more_than_it_imports_does_not_set_the_guard():
+    feeder = changed([0], changed(EVERYONE, export_kw=0), export_kw=1500)
+    assert live_limits(feeder, b"").bounds.guard_kw <= 400

@@ -145,8 +145,7 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
 
     A lower G frees room kW for kW, but a farm that draws less than its floor takes the difference. G makes
     their sum least, if at the cap each farm draws anything up to twice its part of it, by connection.
-    Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms. A site
-    that is listed to export more than it imports will often do so, and G is at least that export.
+    Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms.
     """
     import_kw, export_kw = _connections_kw(feeder, sunless)
     if not import_kw.any():
@@ -154,8 +153,7 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
     if feeder.export_cap_kw is not None:  # All that floors may hide would come off the export cap.
         return float((import_kw + export_kw).max())
     most_kw = (import_kw * min(2 * feeder.cap_kw / import_kw.sum(), 1.0)).clip(1.0)
-    least_kw = export_kw.max(initial=0, where=export_kw > import_kw)
-    guards_kw = np.ceil(np.linspace((import_kw + export_kw).max(), least_kw, 101))
+    guards_kw = np.ceil(np.linspace((import_kw + export_kw).max(), 0, 101))
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)
     cut_off_kw = (import_kw + export_kw - guards_kw[:, None]).clip(0)
     under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)
