@@ -7,6 +7,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [What a large farm's floor adds to the live sum is unsure](a-floor-in-the-live-sum-is-unsure.md)
 - 2027-01-10: [The forecast's discharge yields to the live loop](a-forecast-yields-to-the-live-loop.md)
 - 2027-01-10: [A light load that tells the truth](a-light-load.md)
+- 2027-01-10: [A longer horizon, and the coming congestion price](a-longer-horizon.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
@@ -19,10 +20,12 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
+- 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)
 - 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
 - 2027-01-10: [Timed caps on export and on single sites](timed-caps-in-both-directions.md)
 - 2027-01-10: [Demand that no reading shows is stated beside the sum](unmeasured-demand-beside-the-sum.md)
+- 2027-01-10: [What the guard can give back with no meter](what-the-guard-can-give-back.md)
 - 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
 - 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)
 - 2027-01-09: [Light and heavy days, and what else two meters leave unused](light-and-heavy-days.md)

@@ -17,3 +17,7 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/limits/test_worst_days.py`.
 One member at its connection is reserved for on top, beside the guard.
 
 **Storage.** The head's format rose. Until all replicas are upgraded it is written under the old number. An old owner then drops the sums, which only brings back the declared peaks.
+
+**Measured**, once each on seed 5, on a busy machine. With 200 dairy farms and no meter, three eighths cut off for a day and one eighth for three, the share of the optimum rose from 0.807 to 0.841, with no breach. Two meters got 0.886. At night the reserve fell from 67% of the cap to about 50%. A prototype had gained more, but it read the farms' own days, and kept nothing for a farm that overstates. That and the noise, with the rise on both, come to over a fifth of the cap here. On the real programs, 90 s with both meters down left 92% of the cap in use, where declared peaks had left 87%.
+
+**Left.** When part of a group returns, the rest keep the whole group's figure. Farms that leave fewer than eight at a time form no group.
