@@ -5,19 +5,27 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from lowmere.cli.farm_text import _now as status_lines
 from lowmere.core.control.decide import Limit
 from lowmere.core.control.health import Condition
 from lowmere.core.control.planner import Targets
 from lowmere.core.control.step import Bounds
+from lowmere.core.grid.tariff import SiteLimit
+from lowmere.farm.page.render import _now as page_section
 from lowmere.farm.page.sent import SENT_GROUPS
 from lowmere.farm.reason import Situation, reason
 from lowmere.farm.summary import MESSAGE_MEANINGS
-from tests.farm.rig import SITE
+from tests.farm.rig import NOW, SITE, Rig
 
 
 @pytest.mark.parametrize(("load_kw", "setpoint_kw"), [(-60.0, 20.0), (10.0, 20.0), (10.0, 0.0)])
 def test_a_battery_that_leaves_its_plan_for_the_export_cap_says_so(load_kw, setpoint_kw):
-    limits = Targets(keep_kwh=0.0), Bounds(90.0, 90.0, export_share_kw=5.0), None, math.inf
+    limits = (
+        Targets(keep_kwh=0.0),
+        Bounds(90.0, 90.0, export_share_kw=5.0, export_kw=SITE.connection_kw[1]),
+        None,
+        math.inf,
+    )
     now = Situation(SITE, *limits, load_kw, 100.0, setpoint_kw, False, "0.3 per kWh", False, False, True)
     assert reason(now).endswith("to keep the feeder's export under its cap.")
 
@@ -36,7 +44,7 @@ def in_fallback(**changes) -> Situation:
         ({"is_cut_off": True}, "to give back this quarter-hour's charge, since it can't reach the co-op"),
         ({"is_cut_off": True, "is_refused": True}, "since it has been turned away by the co-op"),
         ({"load_kw": 58.0}, "to keep the farm within its fixed share"),
-        ({"load_kw": 58.0, "bounds": Bounds(55.0, 55.0, 55.0, site_limit_kw=55.0)}, "within its own limit"),
+        ({"load_kw": 58.0, "bounds": Bounds(55.0, 55.0, 55.0, site_limit_kw=55.0)}, "limit for this farm"),
         ({"mean_load_kw": 58.0}, "to make up for load above the farm's fixed share earlier"),
         ({"grant_kw": -3.0}, "to relieve the feeder"),
         ({"grant_kw": -3.0, "site": replace(SITE, branch_id="mill")}, "its branch (mill) or the feeder"),
@@ -74,3 +82,25 @@ def test_the_page_has_plain_words_for_every_kind_of_message():
 def test_a_battery_that_a_check_holds_back_names_that_check(setpoint_kw, start):
     said = reason(in_fallback(bound=Condition.ON_TRIAL, setpoint_kw=setpoint_kw, measured_kw=setpoint_kw))
     assert said.startswith(start) and said.endswith("it is testing whether its figures agree.")
+
+
+def test_a_battery_that_stores_what_its_farm_may_not_export_names_that_limit():
+    bounds = Bounds(90.0, 90.0, export_share_kw=5.0, export_kw=5.0)
+    now = in_fallback(bounds=bounds, load_kw=-25.0, setpoint_kw=20.0, measured_kw=20.0)
+    assert reason(now).endswith("its export within the network operator's limit for this farm.")
+
+
+async def test_a_farms_own_limit_is_named_as_the_reason_and_shown_with_its_end(tmp_path):
+    await (rig := Rig(tmp_path)).boot()
+    client, own = rig.program.round_client, SiteLimit(SITE.site_id, "import", ((NOW, NOW + 2, 35.0),))
+    hear, client.hear = (
+        client.hear,
+        lambda sent: hear(replace(sent, outlook=replace(sent.outlook, site_limits=(own,)))),
+    )
+    rig.open(1)
+    client.hear = hear
+    rig.hear_outcome(1)
+    await rig.run(30)
+    view, words = await rig.program.view(), "network operator limits this farm's import to 35 kW until"
+    assert rig.battery_kw == pytest.approx(15, abs=0.5) and "network operator's limit" in view.live.reason
+    assert words in "".join(status_lines(view.live)) and f"{words} Fri 00:30." in page_section(view)

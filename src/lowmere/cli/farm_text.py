@@ -53,6 +53,9 @@ def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  policy   {policy}" + (f"; in fallback, within {within_kw:g} kW" if live.fallback else "")
     connection = "NOT STATED" if live.import_kw == UNSTATED_KW else f"{live.import_kw:g} kW"
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
+    for own in live.own_limits:
+        until = f" until {moment(own.until_s)}" if own.until_s else ""
+        yield f"           the network operator limits this farm's {own.direction} to {own.kw:g} kW{until}"
     if live.reserve_kwh:
         yield f"           the inverter confirms a reserve of {live.reserve_kwh:g} kWh"
     yield f"  import   {_LIMITS[live.limit.kind]}: {live.limit.why}{_signal(live.limit)}"

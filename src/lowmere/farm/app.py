@@ -37,7 +37,7 @@ from lowmere.farm.page.server import FarmPage
 from lowmere.farm.reason import Situation, reason
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
-from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
+from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering, own_limits
 from lowmere.farm.weather import keep_forecasting
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
@@ -219,6 +219,7 @@ class FarmApp:
             timezone=active.outlook.timezone if active.outlook else "UTC",
             currency=active.outlook.currency if active.outlook else "",
             refusal=self._refusal(),
+            own_limits=own_limits(active.outlook, machine.site.site_id, self._interval()),
         )
 
     def _reason(self, ceiling_kw: float | None, outlook: RoundInputs | None) -> str:

@@ -95,7 +95,7 @@ def _why_discharging(now: Situation) -> str:
     if now.grant_kw < 0:
         return f"to relieve {now.network}, whose load is over its cap"
     if max(now.load_kw, now.mean_load_kw) > now.bounds.site_limit_kw == now.bounds.share_kw:
-        return "to keep the farm within its own limit from the network"
+        return "to keep within the network operator's limit for this farm"
     if now.load_kw > now.bounds.share_kw:
         return "to keep the farm within its fixed share of the feeder"
     if now.targets.required_discharge:
@@ -120,7 +120,11 @@ def _why_it_would_charge(now: Situation) -> str:
     if max(now.usable_kwh, 0.0) < targets.from_grid_kwh - near_kwh:
         return f"while power is cheap ({now.price}), to use when it is dear"
     is_capped = math.isfinite(now.bounds.export_share_kw)
-    return _FOR_EXPORT if is_capped and now.setpoint_kw > IDLE_KW else ""
+    is_own = now.bounds.export_kw < now.site.connection_kw[1] and now.load_kw < -now.bounds.export_kw
+    purpose = (
+        "to keep its export within the network operator's limit for this farm" if is_own else _FOR_EXPORT
+    )
+    return purpose if is_capped and now.setpoint_kw > IDLE_KW else ""
 
 
 def _what_limits(now: Situation) -> str:

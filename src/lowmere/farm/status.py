@@ -4,15 +4,19 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import math
 import os
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import Direction, RoundInputs
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.errors import UserError
 
@@ -38,6 +42,26 @@ class ImportLimit(Struct, frozen=True):
     kind: Literal["firm", "bold"]
     why: str
     signal: float | None = None  # the level of a fresh live signal that it obeys
+
+
+class OwnLimit(Struct, frozen=True):
+    """A limit that the network operator has set for this farm alone, and that is in force."""
+
+    direction: Direction
+    kw: float
+    until_s: float | None  # when it ends or changes; None if not within a week
+
+
+def own_limits(outlook: RoundInputs | None, site_id: str, now: int) -> list[OwnLimit]:
+    """The farm's own limits in interval `now`."""
+    limits = []
+    for direction in get_args(Direction):
+        if outlook and (limit_kw := outlook.site_limit_kw(site_id, direction, now, 7 * DAY))[0] < math.inf:
+            steps = int((limit_kw != limit_kw[0]).argmax())
+            limits.append(
+                OwnLimit(direction, float(limit_kw[0]), (now + steps) * INTERVAL_S if steps else None)
+            )
+    return limits
 
 
 class RunningStatus(Struct, frozen=True):
@@ -70,6 +94,7 @@ class RunningStatus(Struct, frozen=True):
     timezone: str = "UTC"
     currency: str = ""
     refusal: str = ""  # why the co-op turned it away, such as that it has been revoked
+    own_limits: list[OwnLimit] = []
 
 
 def claim(folder: Path) -> int:

@@ -25,7 +25,7 @@ class Limit(Enum):
     """What bounds a sound battery. Each value is for the farmer, after "It is held back, as"."""
 
     CLOSED = "the co-op has not opened charging at this time"
-    SITE = "the farm is drawing all that its own limit from the network allows at this time"
+    SITE = "the farm is drawing all that the network operator's limit for it allows"
     CONNECTION = "the farm's connection can take no more"
     DRAW = "the farm is drawing all that the co-op's limit allows"
     GRANT = "{network} has no more room for it for now"

@@ -13,7 +13,7 @@ from lowmere.farm.farmer_view import FarmerView, plan_spans
 from lowmere.farm.keep_full import LONGEST_S
 from lowmere.farm.page.sent import SENT_GROUPS
 from lowmere.farm.reason import action_of
-from lowmere.farm.status import RunningStatus
+from lowmere.farm.status import OwnLimit, RunningStatus
 from lowmere.runtime.tables.writing import as_text_cell
 
 FORM_TIME = "%Y-%m-%dT%H:%M"
@@ -85,6 +85,11 @@ def _document(body: str, head: str = "") -> str:
     )
 
 
+def _own_limit(own: OwnLimit, zone: str) -> str:
+    until = f" until {local_time(own.until_s, zone):%a %H:%M}" if own.until_s else ""
+    return f"<p>The network operator limits this farm's {own.direction} to {own.kw:g} kW{until}.</p>"
+
+
 def _now(view: FarmerView) -> str:
     live, gauge, figures = view.live, "", {}
     if live.stored_kwh is not None and live.battery_kwh:
@@ -96,7 +101,8 @@ def _now(view: FarmerView) -> str:
     if live.load_kw is not None:
         figures["farm's load" if live.load_kw >= 0 else "spare solar"] = f"{abs(live.load_kw):.1f} kW"
     backup = f"<small>{live.backup_kwh:g} kWh are kept for power cuts.</small>" if live.backup_kwh else ""
-    return f'<p class="reason">{escape(live.reason)}</p>{gauge}{_figures(figures)}{backup}'
+    limits = "".join(_own_limit(each, live.timezone) for each in live.own_limits)
+    return f'<p class="reason">{escape(live.reason)}</p>{gauge}{_figures(figures)}{backup}{limits}'
 
 
 def _switch(view: FarmerView) -> str:
