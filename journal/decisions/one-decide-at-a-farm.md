@@ -19,6 +19,11 @@ bound, and returns its name. `commands.py` is the one history of commands. A `Sa
 checks. So I also compared every command, fault, remark, live reading and record of 921 tests of faulty and sound farms. They are identical but for one remark in four tests: where both
 figures are frozen, it no longer also says that slow charging waits for the meter. `farm status` now gives the setpoint that was sent, where a late battery's grant ends early.
 
+**Speed.** The compiled step took 86 to 97 ns before and 88 to 100 ns after, in four alternate runs on a very busy machine. One run of an intermediate version took 140.
+
+**One fault that the history made plain.** On harsh seed 107, five sound batteries were accused of ignoring their commands. After a pause of 216 s, the first command renewed a late battery's
+timer before its setpoint arrived, so it ran the old one for 5 s. The cross-check now allows for the setpoint that the device still held.
+
 **Size.** Gone are `SampleWithoutSolar`, `knows_solar`, `has_unproved_figure`, `is_meter_doubted`, three flags of the control loop, and the cross-check's own commands and fault.
 `can_curtail` stays, since it is a setting. The source did not shrink: it grew by 350 lines, since the table, the names and their words are new, and the checks keep all their rules. The review expected 350 fewer.
 

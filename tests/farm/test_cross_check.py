@@ -110,6 +110,17 @@ async def test_a_late_battery_is_not_accused_of_what_it_was_told_as_its_meter_fe
         assert "setpoint" not in farm.program.loop.troubles
 
 
+async def test_a_late_battery_that_resumes_its_old_setpoint_after_a_pause_is_not_accused(rig):
+    obey, was_kw = rig.command, rig.battery_kw
+    rig.time_s, rig.battery_kw, rig.load_kw = rig.time_s + 216, 0.0, 5.0
+    rig.command = lambda kw, hold_s: obey(was_kw, hold_s)  # The timer is renewed before the setpoint arrives.
+    await rig.run(3)
+    rig.command = obey
+    for _ in range(10):
+        await rig.run(3)
+        assert not rig.program.loop.troubles
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("noise_kw", [1.5, 4])
 @pytest.mark.parametrize("fault", ["reversed meter", "unsigned meter", "frozen battery", "battery at 0"])

@@ -40,6 +40,10 @@ class CommandHistory:
         """The setpoints that were sent from `start_s` on. One that failed may still have arrived."""
         return [each.kw for each in self._commands if each.sent_s >= start_s]
 
+    def stored_kw(self, at_s: float) -> float:
+        """The setpoint that the device held at this time, even if it had run out."""
+        return next((each.kw for each in reversed(self._commands) if each.sent_s < at_s), 0.0)
+
     def wanted_range_kw(self, start_s: float, end_s: float) -> tuple[float, float]:
         """The lowest and highest power that was wanted from `start_s` until just before `end_s`."""
         wanted_kw, next_s = [], math.inf
