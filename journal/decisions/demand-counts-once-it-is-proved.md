@@ -46,6 +46,9 @@ mark, which the proof removes. The cross-check's suspicion is one more such caus
 The intervals that are not filed were still unproved when the run ended, or had lost their proof. The three accusations are the older checks', and are a known issue. The reference traces
 did not change. What unproved hours cost the plan of a real sunny farm was not measured.
 
+The rules were written against draw 0 of `test_changed_figures.py`. On draw 6, run afterwards, 365 of its 368 cases pass, and so do all with a changed figure. Three sound runs
+leave an interval unproved, where that test wants all three filed.
+
 **What no farm can see.** DESIGN.md's fault model has "one farm whose meter is wrong", and promises the cap under it. It does not promise what that farm's own battery does. Two cases
 need that, and so leave the limits page, where they stood under L2:
 
