@@ -14,8 +14,9 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
+from lowmere.core.grid.cap_schedule import Direction
 from lowmere.core.grid.site import DAY
-from lowmere.core.grid.tariff import Direction, RoundInputs
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.errors import UserError
