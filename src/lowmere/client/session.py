@@ -13,6 +13,7 @@ from typing import Protocol
 from lowmere.client.addresses import Addresses
 from lowmere.client.connection import Connection, Connector, DatagramAccess
 from lowmere.client.dials import Dials
+from lowmere.client.pacing import Pacing
 from lowmere.client.silence import SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
@@ -65,6 +66,8 @@ class Session:
         self._dial, self._handler, self._first_patience_s = dial, handler, patience_s
         self._dials, self._limits = Dials(dial, self._note_trouble), SilenceLimits(patience_s)
         self._random = random.Random()  # Not the module's, which forked farms would share.
+        self.pacing = Pacing(self._random)
+        self._turn: asyncio.Task[None] | None = None  # that will greet a new owner
         self._salt = self._random.randbytes(8)
         self._next = [self._usual_address()]  # addresses to try, best first
         self._last_failed = ""  # address
@@ -119,7 +122,7 @@ class Session:
 
     def hang_up(self) -> None:
         """Take nothing more from the present connection, and make another."""
-        self._has_hung_up = True
+        self._has_hung_up, self.pacing.within_s = True, 0.0
         self._dials.close()
         if self._deadline and not self._deadline.expired():
             self._deadline.reschedule(0)
@@ -170,6 +173,8 @@ class Session:
             finally:
                 self.owner = self._deadline = self._connection = None
                 dial.close()
+            if not self._dials.has_answer:
+                await self.pacing.wait(has_connection=False)
         # At once after one failure, since a round may be waiting; then ever more slowly.
         self._failures += 1
         longest_s = self._limits.patience_s * 2.0 ** min(self._failures - 6, 1)
@@ -210,9 +215,9 @@ class Session:
                 self.on_connection(address, connection.datagrams)
                 await self._listen(address, connection, deadline)
             finally:
-                for task in watch, reporting, returning, *self._posted:
+                for task in filter(None, (watch, reporting, returning, self._turn, *self._posted)):
                     task.cancel()
-                self.address = ""
+                self.address, self._turn = "", None
                 self.on_connection("", None)
 
     async def _greet(self, connection: Connection, deadline: asyncio.Timeout) -> None:
@@ -220,6 +225,12 @@ class Session:
         if deadline.when() is None:
             deadline.reschedule(_now_s() + self._limits.greeting_s)
         await connection.send(self._handler.hello())
+
+    async def _greet_in_turn(self, connection: Connection, deadline: asyncio.Timeout) -> None:
+        await self.pacing.wait(has_connection=True)
+        self._turn = None
+        with contextlib.suppress(OSError):  # The listener hears of it too.
+            await self._greet(connection, deadline)
 
     async def _listen(self, address: str, connection: Connection, deadline: asyncio.Timeout) -> None:
         while True:
@@ -230,6 +241,9 @@ class Session:
             match message:
                 case Sealed():
                     self.on_datagram(message.data)
+                case messages.OwnerChanged() if self.pacing.can_wait(has_connection=True):
+                    self.owner = None
+                    self._turn = asyncio.create_task(self._greet_in_turn(connection, deadline))
                 case messages.OwnerChanged():
                     await self._greet(connection, deadline)
                 case messages.TryAnother():
@@ -262,6 +276,7 @@ class Session:
             self._report_is_due.set()
         self.owner, self._next, self._failures, self.refusal = address, [address], 0, None
         self._limits.set_patience(welcome.patience_s)
+        self.pacing.within_s = welcome.redial_within_s
         self.addresses.learn(welcome.replicas, self._random, adds=True)
 
     async def _keep_reporting(self, connection: Connection) -> None:
@@ -292,7 +307,8 @@ class Session:
         limits.connected(_now_s())
         with contextlib.suppress(OSError):
             while True:
-                now_s, is_owed = _now_s(), not self.owner or self._handler.is_owed_a_message()
+                now_s = _now_s()
+                is_owed = not self._turn and (not self.owner or self._handler.is_owed_a_message())
                 silence_s, answer_s = limits.waits_s(now_s, is_owed)
                 if now_s < (due_s := limits.heard_s + silence_s):
                     await asyncio.sleep(min(max(due_s - now_s, 0.002), limits.patience_s / 5))
@@ -320,7 +336,7 @@ class Session:
                 return True
             if look >= 4 and self._dials.has_answer:
                 break
-            if look in (2, 4):
+            if look in (2, 4) and not self.pacing.can_wait(has_connection=False):
                 self._dial_next(but=address)
         return False
 

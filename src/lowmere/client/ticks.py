@@ -68,6 +68,11 @@ class TickClient:
         """Whether an owner has answered a datagram in the last tick."""
         return self.machine.retries.is_answered(self._uptime_s())
 
+    @property
+    def needs_no_connection(self) -> bool:
+        """Whether ticks would go on if the TLS connection were lost."""
+        return self.machine.retries.needs_no_connection(self._uptime_s())
+
     def send(self, message: TickFromFarm, asked_by: Path | None = None) -> bool:
         """Send a report or a keeper's answer. False if there is no way to, but over the session."""
         if not (self.is_running and self.keys.by_address):

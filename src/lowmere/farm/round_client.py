@@ -16,6 +16,7 @@ from lowmere.client.connection import Connector, dialler
 from lowmere.client.datagram_keys import DatagramKeys
 from lowmere.client.session import Session
 from lowmere.client.ticks import Heard, TickClient
+from lowmere.core.control.dispatch import has_battery
 from lowmere.core.control.tracking import interval_means
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
@@ -60,6 +61,7 @@ from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 
 log = logging.getLogger(__name__)
 
+BEFORE_DEADLINE_S = 20.0  # by which a farm that waits for its turn to connect has done so
 FRESH_S = 30.0  # A message that waited for longer than this must not be taken to show a fast clock.
 
 
@@ -100,6 +102,7 @@ class RoundClient:
         keys = DatagramKeys(self._list_cache, self.card.key, Path(config.tls.trusted).parent)
         keys.write = aside.queued(keys.write)
         self.ticks = TickClient(self.link, keys, clock.uptime_s, self._hear_datagram)
+        self.link.pacing.spare_s = self._spare_s
         self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
@@ -247,6 +250,19 @@ class RoundClient:
         if self._open.round <= self.machine.heard_round:
             return self._clock.now_s() >= self._open.next_round_s
         return time.monotonic() >= self._quiet_until_s
+
+    def _spare_s(self, has_connection: bool) -> float:
+        """For how long it can go without a session: while its ticks need none, and until its round does."""
+        signal, opened = self.machine.battery.fresh_signal(self._clock.uptime_s()), self._open
+        is_served = signal.releases_awards if signal else not has_battery(self.machine.site)
+        if not (opened and is_served and self.machine.live.ready().carried):
+            return 0.0
+        if not (has_connection or self.ticks.needs_no_connection):
+            return 0.0
+        if opened.round > self.machine.heard_round:
+            return self._deadline_s - BEFORE_DEADLINE_S - time.monotonic()
+        window_s = max((opened.seconds_left or 0.0) - BEFORE_DEADLINE_S, 0.0)
+        return opened.next_round_s + window_s - self._clock.now_s()
 
     def _take_signal(self, message: Signal | Pong) -> Ping | None:
         """Wakes the control loop if there is a new signal. A pong gets no answer, so pings can't loop."""

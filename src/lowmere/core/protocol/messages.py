@@ -26,6 +26,7 @@ from lowmere.learning.update import LocalUpdate
 MAX_FARM_MESSAGE_BYTES = 96 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
 MAX_KEY_CHANGES = 128  # in a Hello
+LONGEST_REDIAL_S = 300.0
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
 # A question or an answer in another format is passed over.
 SUM_FORMAT = 6
@@ -92,6 +93,8 @@ class Welcome(Message, frozen=True):
     # how long a silence may last, when a message is due, before the farm asks why
     patience_s: Annotated[float, Meta(gt=0, le=86400)]
     replicas: tuple[tuple[Address, ...], ...] = ()  # each one's relays, since replicas are added and moved
+    # A farm that can go without this session for so long makes the next at a random time within that.
+    redial_within_s: Annotated[float, Meta(ge=0, le=LONGEST_REDIAL_S)] = 0.0
 
 
 class OwnerChanged(Message, frozen=True):

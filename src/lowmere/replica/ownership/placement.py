@@ -6,8 +6,11 @@ from types import MappingProxyType
 
 from msgspec import Struct
 
+from lowmere.core.protocol.messages import LONGEST_REDIAL_S
+
 # A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
+REDIAL_S_PER_FARM = 0.0012  # so that 100,000 farms connect again over two minutes
 SPREAD_S_PER_FARM = 0.0003  # so that 100,000 farms send their shares over 30 s, and not all at once
 # Each outcome costs the replicas about a third of a CPU-second, however few farms its feeder has.
 GROUP_FEEDERS, SPREAD_S_PER_GROUP = 10, 2.0
@@ -152,6 +155,12 @@ def deadline_delays_s(sizes: Mapping[str, int], upload_window_s: float, round_s:
         delays_s[feeder] = max(farms_ahead * per_farm_s, ahead // GROUP_FEEDERS * per_group_s)
         farms_ahead += sizes[feeder]
     return delays_s
+
+
+def redial_within_s(farms: int, patience_s: float) -> float:
+    """Over how long farms spread their redials after a failure. Those of a small co-op need not wait."""
+    spread_s = min(REDIAL_S_PER_FARM * farms, LONGEST_REDIAL_S)
+    return float(round(spread_s)) if spread_s > patience_s else 0.0
 
 
 def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:

@@ -411,12 +411,15 @@ def _inform(owners: Collection[Owner], view: ClusterView, listed: ReplicaList) -
     # A removed replica's heartbeats stay.
     addresses = placement.addresses(each for each in view.missed if each.replica in names)
     delays_s = placement.deadline_delays_s(view.sizes, timings.upload_window_s, view.settings.round_s)
+    redial_s = placement.redial_within_s(sum(view.sizes.values()), timings.patience_s)
     for owner in owners:
         owner.is_upgraded = view.is_upgraded
-        owner.announce(Welcome(owner.fence, timings.patience_s, addresses))
+        owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
         clock = owner.clock_check
         owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
         owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
+        if machine := owner.machine:
+            machine.are_redials_paced = redial_s > 0
 
 
 def _most_waiting(view: ClusterView) -> int:

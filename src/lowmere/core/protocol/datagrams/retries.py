@@ -52,6 +52,11 @@ class Retries:
         """Whether an owner has answered in the last tick, by any path."""
         return now_s < self._waiting_since_s + RETRY_AFTER_S[0]
 
+    def needs_no_connection(self, now_s: float) -> bool:
+        """Whether UDP has lately worked, and there are replicas enough to outlast the loss of two."""
+        lately = (path for path, at_s in self._answered_s.items() if now_s < at_s + LIFE_S)
+        return len(self._addresses) > REPLICAS_PER_RETRY and not all(path.is_tls for path in lately)
+
     def use(self, addresses: Sequence[str]) -> None:
         """Send to these replicas. Each farm should give them in an order of its own."""
         self._addresses = list(addresses)

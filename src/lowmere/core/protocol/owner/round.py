@@ -106,6 +106,7 @@ class RoundMachine:
         self._progress = Progress(phase_at_takeover(self._log, self._publisher.round))
         seen = [site for log in self.logs for site in (*log.contributions, *log.summed)]
         self.deadline_delay_s = 0.0  # lengthens the upload window, so that feeders are checked in turn
+        self.are_redials_paced = False  # Then a farm that has uploaded may stay away until near the deadline.
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._attempts = Attempts(config, self.participants, self._progress, self._outbox, self._timer)
         self._returning = self.participants.awaited()  # farms that have yet to find this owner
@@ -321,7 +322,9 @@ class RoundMachine:
 
     def _collect(self, now: float, log: RoundLog) -> Accepted | Sealed | None:
         uploads, reached = self._uploads, self._timer.reached
-        if self._coming or uploads.all_in(log, self.config.site_ids) or reached(now, self._closes_s(log)):
+        roster, present = self.config.site_ids, self.participants.present.keys()
+        is_all_in = uploads.all_in(log, roster) and (not self.are_redials_paced or roster <= present)
+        if self._coming or is_all_in or reached(now, self._closes_s(log)):
             self._progress.move(UploadsClosed)
             return uploads.seal(log)
         return uploads.accept(log) if reached(now, uploads.batch_due_s) else None

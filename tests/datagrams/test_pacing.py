@@ -1,0 +1,87 @@
+"""When farms connect again, or greet a new owner, after a failure."""
+
+import asyncio
+import contextlib
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from lowmere.client.connection import Connection
+from lowmere.client.session import Session
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, Welcome
+from lowmere.replica.ownership.placement import redial_within_s
+
+FAILS_S, WITHIN_S, FARMS = 5.0, 120.0, 60
+FAILURES = pytest.mark.parametrize(
+    "failure", [OwnerChanged(), ConnectionResetError()], ids=["owner", "relay"]
+)
+
+
+async def farm_through(failure, spare_until_s=math.inf, lapses_s=math.inf, within_s=WITHIN_S):
+    """How long after the failure a farm says `Hello` again, and how many datagrams it takes meanwhile."""
+    loop, inbox, greeted_s, datagrams = asyncio.get_running_loop(), asyncio.Queue(), asyncio.Queue(), []
+    failed_s = loop.time() + FAILS_S
+
+    async def send(message):
+        if isinstance(message, Ping):
+            inbox.put_nowait(Pong())
+        elif message == "hello":
+            greeted_s.put_nowait(loop.time())
+            inbox.put_nowait(Welcome(1, 5.0, (), within_s))
+
+    async def receive():
+        if isinstance(message := await inbox.get(), OSError):
+            raise message
+        return message
+
+    def spare_s(has_connection):
+        return 0.0 if loop.time() > failed_s + lapses_s else failed_s + spare_until_s - loop.time()
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=bool)
+    session = Session("abc", lambda _: contextlib.nullcontext(Connection(send, receive)), farm, 5.0)
+    session.pacing.spare_s, session.on_datagram = spare_s, lambda _: datagrams.append(session.owner)
+    running = asyncio.create_task(session.run())
+    await greeted_s.get()
+    loop.call_at(failed_s, inbox.put_nowait, failure)
+    loop.call_at(failed_s + 0.01, inbox.put_nowait, Sealed(b""))
+    waited_s = await greeted_s.get() - failed_s
+    running.cancel()
+    return waited_s, len(datagrams)
+
+
+async def waits_s(failure, **how) -> list[float]:
+    farms = await asyncio.gather(*(farm_through(failure, **how) for _ in range(FARMS)))
+    return sorted(waited_s for waited_s, _ in farms)
+
+
+@FAILURES
+async def test_farms_that_still_get_signals_spread_their_greetings_over_the_owners_figure(failure):
+    waited_s = await waits_s(failure)
+    assert waited_s[FARMS // 4] > WITHIN_S / 10 and WITHIN_S / 2 < waited_s[-1] < WITHIN_S + 1
+
+
+@FAILURES
+async def test_farms_spread_their_greetings_over_the_time_that_their_round_leaves(failure):
+    waited_s = await waits_s(failure, spare_until_s=30)
+    assert waited_s[FARMS // 2] < 25 < waited_s[-1] < 31
+
+
+@FAILURES
+async def test_a_farm_whose_grant_lapses_waits_no_longer(failure):
+    assert (await waits_s(failure, lapses_s=10))[-1] < 12
+
+
+@FAILURES
+async def test_the_farms_of_a_small_co_op_do_not_wait(failure):
+    assert (await waits_s(failure, within_s=redial_within_s(900, 5.0)))[-1] < 1
+
+
+async def test_datagrams_pass_over_the_connection_while_a_farm_waits_to_greet():
+    waited_s, datagrams = await farm_through(OwnerChanged())
+    assert waited_s > 0.01 and datagrams == 1
+
+
+def test_the_spread_grows_with_the_cluster_up_to_five_minutes():
+    assert [redial_within_s(farms, 5.0) for farms in (10_000, 100_000, 1_000_000)] == [12, 120, 300]
