@@ -19,7 +19,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.checker.signals import issued_s
 from lowmere.lab.checker.unmasking import noise_of_group
-from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent, read_faults
+from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Faults, MeterEvent, read_faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_load import STEPS
 from lowmere.lab.run.history import SignalSeen, read_events
@@ -198,3 +198,13 @@ def test_random_faults_with_some_in_mid_hour_break_no_promise(tmp_path, meters):
     events = read_faults(tmp_path / "faults.json", run.fleet, 3).site_events
     assert_sound(run, {site_id for event in events if event.do == "crash" for site_id in event.sites})
     assert any(each["point"] == "live" for each in run.manifest["strikes"])
+
+
+def test_lost_repeated_and_reordered_datagrams_break_no_promise_with_meters_or_without(tmp_path):
+    fleet = congested(48, 2)
+    fleet = replace(fleet, feeders=tuple(map(with_meters, fleet.feeders, (2, 0))))
+    faults = msgspec.structs.replace(NO_FAULTS, chances=Chances(lossy=0.5))
+    run = simulate(fleet, tmp_path, faults, rounds=2, replicas=1)
+
+    assert_sound(run)
+    assert column(run, "signal", "signalled").mean() > 0.8

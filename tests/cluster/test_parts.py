@@ -192,9 +192,9 @@ def test_steps_are_packed_in_the_farms_own_order_and_a_signal_is_stored_once(tmp
     for site_id in "a", "b":
         recorder = recorder_of(history, tmp_path, site_id)
         recorder.stepped(0.0, 10.0, 1.0)
-        recorder._heard(sent)
+        recorder.heard(sent)
         recorder.stepped(5.0, 10.1, 2.0)
-        recorder._heard(Pong(5.0, 7, 5.0))
+        recorder.heard(Pong(5.0, 7, 5.0))
         recorder.stepped(10.0, 10.2, 3.0)
         recorder.dispatched(0, SiteReading(1.0, 0.0, 10.0), Dispatch(2.0, 1, False))
 

@@ -44,12 +44,12 @@ class TickClient:
         hear: Callable[[Heard], TickFromFarm | None],
     ) -> None:
         """`hear` returns what is to be sent in answer, if anything. A signal comes after its `Pong`."""
-        self.keys, self._session, self._uptime_s, self._hear = keys, session, uptime_s, hear
+        self.keys, self._session, self._uptime_s, self.hear = keys, session, uptime_s, hear
         self.machine = FarmDatagrams(secrets.token_bytes(BOOT_BYTES))
         self.is_running = False
         # Awaited before each message is first sent, with the address of the session's relay.
         self.record: Callable[[str, TickFromFarm], Awaitable[object]] | None = None
-        self.open_udp = udp.client  # A simulation may give its own.
+        self.uses_udp = True  # A simulation in lockstep can count only what goes over TLS.
         self._send_udp: Callable[[str, int, bytes], None] | None = None
         self._unsent: deque[tuple[TickFromFarm, Path | None]] = deque()  # with the path of its question
         self._knock_s = -math.inf
@@ -87,7 +87,7 @@ class TickClient:
         """Send what is due, until cancelled."""
         self.is_running = True
         try:
-            with self.open_udp(self.received) as self._send_udp:
+            with udp.client(self.received) as self._send_udp:
                 while True:
                     await self.send_due()
                     due_s = min(self._knock_s, self.machine.retries.due_s)
@@ -157,7 +157,7 @@ class TickClient:
             return
         self._flush()
         for message in reply.messages:
-            if isinstance(message, Heard) and (answer := self._hear(message)):
+            if isinstance(message, Heard) and (answer := self.hear(message)):
                 self.send(answer, reply.path)
         if self.machine.retries.due_s < due_s:
             self._has_work.set()
@@ -175,7 +175,7 @@ class TickClient:
         for path, data in self.machine.outbox():
             if path.is_tls and self.is_running:
                 self._session.post(Sealed(data))
-            elif self._send_udp and (access := self.keys.by_address.get(path.address)):
+            elif self._send_udp and self.uses_udp and (access := self.keys.by_address.get(path.address)):
                 self._send_udp(access.ip, access.port, data)
 
     async def _visit(self, address: str) -> None:

@@ -255,7 +255,7 @@ class RoundClient:
         """For how long it can go without a session: while its ticks need none, and until its round does."""
         signal, opened = self.machine.battery.fresh_signal(self._clock.uptime_s()), self._open
         is_served = signal.releases_awards if signal else not has_battery(self.machine.site)
-        if not (opened and is_served and self.machine.live.ready().carried):
+        if not (opened and is_served and self.machine.live.tagged):
             return 0.0
         if not (has_connection or self.ticks.needs_no_connection):
             return 0.0

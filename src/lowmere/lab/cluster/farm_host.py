@@ -75,6 +75,7 @@ class FarmHost:
                 self._clock.set(message.now_s)
                 for farm in farms:
                     await farm.round_client.repeat_if_due()
+                    await farm.round_client.ticks.send_due()
                 return control.RanStep(await self._counts.newly_sent())
             case control.RunStep():
                 battery_kw = await self._step(message)

@@ -8,6 +8,8 @@ from functools import partial
 from typing import get_args
 
 from lowmere.client.connection import Connection, Connector
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.datagrams.sealing import header_of, hint_in, hint_of
 from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickReport
 from lowmere.core.protocol.messages import (
     FromFarm,
@@ -21,6 +23,7 @@ from lowmere.core.protocol.messages import (
     Welcome,
 )
 from lowmere.farm.config import FarmConfig
+from lowmere.lab.cluster.faulty_datagrams import LossyLine, RecentRequests
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.runtime.clock import Clock
@@ -36,6 +39,8 @@ class _Session:
         self.address = address  # of the relay
         self.fence = self.sent = self.received = 0
         self.on_received: Callable[[], object] = bool
+        self.requests = RecentRequests()
+        self.early: deque[Sealed] = deque(maxlen=1)  # which waits for the welcome, so as to be counted
 
 
 class _Counted:
@@ -44,15 +49,26 @@ class _Counted:
     def __init__(self, address: str, connection: Connection) -> None:
         self.address, self._connection, self.session = address, connection, _Session(address)
         self.delayed: deque[ToFarm] = deque()  # received, and not yet passed on
+        self.datagrams: deque[Sealed] = deque()  # likewise
 
     async def send(self, message: FromFarm) -> None:
         is_for_relay = isinstance(message, Ping) and message.uptime_s is None
         self.session.sent = 0 if isinstance(message, Hello) else self.session.sent + (not is_for_relay)
         await self._connection.send(message)
 
+    async def send_datagram(self, datagram: Sealed, is_first: bool) -> None:
+        """A relay drops a second copy, so that is not counted."""
+        if is_first:
+            self.session.sent += 1
+            self.session.requests.add(hint_of(header_of(datagram.data)))
+        await self._connection.send(datagram)
+
     async def receive(self) -> ToFarm:
         message = await self._connection.receive()
-        self.session.received += not (isinstance(message, Pong) and not message.fence)
+        if isinstance(message, Sealed):
+            self.session.received += hint_in(message.data) in self.session.requests.signals
+        else:
+            self.session.received += not (isinstance(message, Pong) and not message.fence)
         self.session.on_received()
         return message
 
@@ -67,6 +83,7 @@ class FaultyLink:
         self.to_owner: _Session | None = None  # in which it was welcomed, while that lasts
         self._replicas, self._dial, self._on_change = config.replicas, dial, on_change
         self._faults = FarmFaults(config.site.site_id, seed)
+        self._up, self._down = (LossyLine[Sealed](f"{seed} {config.site.site_id} {way}") for way in range(2))
         self.spoiler = self._faults.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._clock, self._round, self._round_began_s, self._site_faults = clock, 0, 0.0, SiteFaults()
@@ -87,10 +104,15 @@ class FaultyLink:
         has_found = self.to_owner and self.to_owner.fence == fence and self.to_owner.address not in faulty
         return bool(fence) and not has_found and self.can_connect
 
+    def lets_hear(self, message: ToFarm) -> bool:
+        """Whether a message that has reached the farm gets to its controller."""
+        return not (self._site_faults.deaf and isinstance(message, Signal))
+
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Take a new round's faults."""
         self._round, self._round_began_s, self._site_faults = round, self._clock.now_s(), faults
         self._faults.begin(round, faults)
+        self._up.is_lossy = self._down.is_lossy = faults.lossy
         if not faults.cut_off:
             self._plugged_in.set()
             return
@@ -114,7 +136,8 @@ class FaultyLink:
             try:
                 async with self._dial(address) as connection:
                     counted = _Counted(address, connection)
-                    yield Connection(partial(self._send, counted), partial(self._receive, counted))
+                    send, receive = partial(self._send, counted), partial(self._receive, counted)
+                    yield connection._replace(send=send, receive=receive)
             finally:
                 self._plugs.remove(plug)
                 if counted:
@@ -123,6 +146,7 @@ class FaultyLink:
     def _end_session(self, connection: _Counted) -> None:
         session, connection.session = connection.session, _Session(connection.address)
         connection.delayed.clear()
+        self._up.clear()
         if self.to_owner is session:
             self.to_owner = None
             session.on_received()
@@ -130,6 +154,9 @@ class FaultyLink:
 
     async def _send(self, connection: _Counted, message: FromFarm) -> None:
         """Send a farm's message, which a fault may hold back, change or repeat."""
+        if isinstance(message, Sealed):
+            await self._send_datagram(connection, message)
+            return
         if isinstance(message, Hello):
             self._hello = message
         if isinstance(message, TickReport) and self._is_away():
@@ -138,15 +165,32 @@ class FaultyLink:
             await self._deliver(connection, actual)
         self._maybe_drop(message)
 
-    async def _receive(self, connection: _Counted) -> ToFarm:
-        """The next message that the faults let through. While the farm is away, the live loop's wait."""
+    async def _send_datagram(self, connection: _Counted, datagram: Sealed) -> None:
+        if self.to_owner is not connection.session:
+            connection.session.early.append(datagram)
+        elif not self._is_away():
+            for each in self._up.carry(datagram):
+                await connection.send_datagram(*each)
+
+    async def _next_let_through(self, connection: _Counted) -> ToFarm:
+        """While the farm is away, datagrams are lost, and the live loop's other messages wait."""
         while True:
+            if connection.datagrams:
+                return connection.datagrams.popleft()
             if connection.delayed and not self._is_away():
                 return connection.delayed.popleft()
-            if not isinstance(message := await connection.receive(), _LIVE):
-                break
-            if not (self._site_faults.deaf and isinstance(message, Signal)):
+            if isinstance(message := await connection.receive(), Sealed):
+                arrived = [] if self._is_away() else self._down.carry(message)
+                connection.datagrams.extend(datagram for datagram, _ in arrived)
+            elif not isinstance(message, _LIVE):
+                return message
+            elif self.lets_hear(message):
                 connection.delayed.append(message)
+
+    async def _receive(self, connection: _Counted) -> ToFarm:
+        """The next message that the faults let through."""
+        if isinstance(message := await self._next_let_through(connection), (Sealed, *_LIVE)):
+            return message
         if isinstance(message, OwnerChanged):
             self._end_session(connection)
         if (
@@ -158,6 +202,8 @@ class FaultyLink:
             connection.session.fence = message.fence if isinstance(message, Welcome) else 0
             self.to_owner = None if self._is_turned_away else connection.session
             self._on_change()
+            if self.to_owner and self.to_owner.early:
+                await self._send_datagram(connection, self.to_owner.early.pop())
         if self._faults.vanishes_at(message):
             self.unplug()
             raise ConnectionResetError("lost by the faults file")

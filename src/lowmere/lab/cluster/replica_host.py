@@ -19,6 +19,7 @@ from lowmere.core.protocol.records import Accepted, Decided, Entry, Sealed, Summ
 from lowmere.core.secagg.live.values import Quantity, SumReading
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
+from lowmere.lab.cluster.faulty_datagrams import OwnersCount
 from lowmere.lab.cluster.message_counts import CountedConnection, MessageCounts, let_tasks_run
 from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
@@ -34,7 +35,7 @@ from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.logs import log_to_stderr
 
 STORE_LOOK_S = 0.002  # between looks at whether a live sum's record has been stored
-FASTEST = 1000  # simulated seconds in a real one, by which relays limit a farm's messages
+FASTEST = 100_000  # simulated seconds in a real one, by which relays limit a farm's messages
 
 # By the kind of entry, and whether it is stored yet.
 POINTS: dict[tuple[type[Entry], bool], control.FaultPoint] = {
@@ -79,7 +80,7 @@ class PacedProcess:
                 self._runner.send(control.Owned({}))
             elif isinstance(message, control.AskStatus):
                 statuses = {
-                    each.feeder_id: each.feedback.status(self.clock.now_s()) for each in self._owners()
+                    each.feeder_id: each.feedback.status(self.clock.now_s()) for each in self.owners()
                 }
                 self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):
@@ -96,15 +97,17 @@ class PacedProcess:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     await self.worker.relays.until_answered()
-                    while any(owner.live_sum.is_storing for owner in self._owners()):
+                    while any(owner.live_sum.is_storing for owner in self.owners()):
                         await asyncio.sleep(STORE_LOOK_S)
 
-    def _owners(self) -> list[Owner]:
+    def owners(self) -> list[Owner]:
         """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""
         owners = [owner for owner in self.worker.owners() if owner.machine] if self.worker else []
         for owner in owners:
             if owner not in self._seen:
                 self._seen.add(owner)
+                sessions = cast(dict[str, RelayedSession], owner.connections)
+                owner.datagrams.on_traffic = OwnersCount(owner.datagrams.routes.site_of, sessions)
                 owner.live_sum.on_reading = partial(
                     self._add_step, owner.feeder_id, owner.live_sum.on_reading
                 )
@@ -115,13 +118,13 @@ class PacedProcess:
         steer(reading._replace(total_kw=reading.total_kw + step_kw))
 
     def _connections(self) -> Mapping[str, CountedConnection]:
-        each = [cast(dict[str, RelayedSession], owner.connections) for owner in self._owners()]
+        each = [cast(dict[str, RelayedSession], owner.connections) for owner in self.owners()]
         return each[0] if len(each) == 1 else ChainMap[str, RelayedSession](*each)
 
     def _owned(self) -> dict[str, control.Ownership]:
         return {
             owner.feeder_id: control.Ownership(owner.fence, signals.has_lease, owner.live_sum.wants_readings)
-            for owner in self._owners()
+            for owner in self.owners()
             if (signals := owner.signals)
         }
 
@@ -142,6 +145,7 @@ async def work(address: str, replica: int, config: ReplicaConfig, index: int) ->
 
     async def run(paced: PacedProcess) -> None:
         paced.worker = Worker(config, index, paced.clock, paced.probe, _through_proxy(config, index))
+        paced.worker.relays.on_owner = paced.owners
         await paced.worker.run()
 
     log_late_compiling()

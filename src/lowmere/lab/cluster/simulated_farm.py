@@ -12,10 +12,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
+from lowmere.client.ticks import Heard
 from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.protocol.farm.state import Dispatch
+from lowmere.core.protocol.live_sum.messages import TickFromFarm
 from lowmere.core.protocol.messages import HealthReport
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
 from lowmere.farm.config import read_farm_config
@@ -68,11 +70,13 @@ class SimulatedFarm:
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
         """Start connecting to the cluster."""
-        self._tasks, self._task = tasks, tasks.create_task(self.round_client.link.run())
+        client, self._tasks = self.round_client, tasks
+        self._running = tasks.create_task(client.ticks.run()), tasks.create_task(client.link.run())
 
     def stop(self) -> None:
         """Hang up."""
-        self._task.cancel()
+        for task in self._running:
+            task.cancel()
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Start a round."""
@@ -121,6 +125,9 @@ class SimulatedFarm:
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self.link.dial)
         self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
+        ticks = self.round_client.ticks
+        ticks.uses_udp, ticks.record = False, self._recorder.sent_datagram
+        ticks.hear = partial(self._hear_datagram, ticks.hear)
         self._health = HealthReport(_SOFTWARE, ())
         self.round_client.link.report(self._health)
         machine, spoiler = self.round_client.machine, self.link.spoiler
@@ -131,6 +138,14 @@ class SimulatedFarm:
         machine.live.seeded_noise = self._noise.words
         machine.live.kw_hook = lambda _, kw: spoiler.live_kw(kw, self._config.site, self._cap_kw)
         self._plant.give_history(machine.battery.history)
+
+    def _hear_datagram(
+        self, hear: Callable[[Heard], TickFromFarm | None], message: Heard
+    ) -> TickFromFarm | None:
+        if not self.link.lets_hear(message):
+            return None
+        self._recorder.heard(message)
+        return hear(message)
 
     def _live_kw(self, uptime_s: float) -> tuple[float, float] | None:
         """What it reports to a poll: the step's sample, or late in the step a fresh one.

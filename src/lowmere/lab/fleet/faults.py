@@ -53,6 +53,7 @@ class Chances(Struct, frozen=True, forbid_unknown_fields=True):
     duplicate: Fraction = 0.0
     stale_base: Fraction = 0.0
     silent: Fraction = 0.0
+    lossy: Fraction = 0.0
 
 
 class MeterErrors(Struct, frozen=True, forbid_unknown_fields=True):
@@ -116,6 +117,7 @@ class SiteFaults(Struct, frozen=True):
     silent: bool = False  # It stays connected, but does not answer the check.
     away_from_s: int | None = None  # seconds into the round, from which it is away for AWAY_S
     greedy: bool = False  # It trains on its reward alone.
+    lossy: bool = False  # Its datagrams are lost, repeated, late and reordered.
 
     def is_away(self, into_round_s: float) -> bool:
         """Whether it can neither report to the live sum nor hear a signal, so long after the round began."""
@@ -155,7 +157,7 @@ class Faults(Struct, frozen=True):
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         """What befalls a site in a round."""
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
-        deaf, silent, when, _ = _draws(f"deaf {self.seed} {round} {site_id}")
+        deaf, silent, when, lossy = _draws(f"deaf {self.seed} {round} {site_id}")
         is_away = late < self.chances.late or reconnect < self.chances.reconnect
         events = [
             event
@@ -180,6 +182,7 @@ class Faults(Struct, frozen=True):
             deaf=deaf < self.meter.deaf,
             spoil=next((each.how for each in events if each.how), None),
             silent=silent < self.chances.silent,
+            lossy=lossy < self.chances.lossy,
             away_from_s=int(when * (INTERVALS_PER_HOUR * INTERVAL_S - AWAY_S)) if is_away else None,
         )
 

@@ -27,6 +27,7 @@ from msgspec import Struct
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.core.protocol.live_sum.messages import EntryPiece, TickFromFarm, TickTiming
 from lowmere.core.protocol.live_sum.polled.messages import Poll, Report, TickAnswer, TickEntry
@@ -238,6 +239,7 @@ class HistoryRecorder:
 
     def booted(self, readings_from: int = 0) -> None:
         """Record a start, and what the disk holds."""
+        self._pong: Pong | None = None
         self._add(
             Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk(), readings_from)
         )
@@ -260,7 +262,7 @@ class HistoryRecorder:
         @asynccontextmanager
         async def recorded(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as connection:
-                yield watched(connection, lambda _: None, self._heard)
+                yield watched(connection, lambda _: None, self.heard)
 
         return recorded if self._history.folder else dial
 
@@ -280,7 +282,14 @@ class HistoryRecorder:
         self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
         return dispatch
 
+    async def sent_datagram(self, address: str, message: TickFromFarm) -> None:
+        """Record what a datagram holds, before it is sealed."""
+        if self._history.folder:
+            self._sent(0, message)
+
     def _sent(self, connection: int, message: FromFarm) -> None:
+        if isinstance(message, Sealed):
+            return
         if isinstance(message, TickFromFarm | Report | TickAnswer):
             self._ticks.append((len(self._steps_kw), message))
             return
@@ -288,12 +297,15 @@ class HistoryRecorder:
         self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
-        if isinstance(message, _EVERY_TICK):  # There are too many to keep twice.
+        if isinstance(message, (Sealed, *_EVERY_TICK)):  # There are too many to keep twice.
             return
         kept = self._history.name(message) if isinstance(message, Instruction) else encode(message)
         self._add(Received(*self._stamp(), connection, kept))
 
-    def _heard(self, message: ToFarm) -> None:
+    def heard(self, message: ToFarm) -> None:
+        """Record a message that the controller is given."""
+        if not self._history.folder:
+            return
         now_s = self._clock.now_s()
         if isinstance(message, Signal):
             self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
@@ -301,7 +313,8 @@ class HistoryRecorder:
             return
         elif isinstance(message, EntryPiece | TickEntry):
             self._ticks.append((len(self._steps_kw), message))
-        elif isinstance(message, Pong):
+        elif isinstance(message, Pong) and message != self._pong:  # Each signal's datagram repeats it.
+            self._pong = message
             self._add(Synchronised(*self._stamp(), now_s, message))
         elif isinstance(message, Instruction):
             self._add(Heard(*self._stamp(), now_s, self._history.name(message)))

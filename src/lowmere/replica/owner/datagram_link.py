@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from typing import NoReturn, cast
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
-from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames
+from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
 from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickToFarm
@@ -35,6 +35,7 @@ class DatagramLink:
         self._feeder_id, self._fence, self._clock = feeder_id, fence, clock
         self._own, self._read_register = own, register
         self.routes = FarmRoutes(feeder_id, fence)
+        self.on_traffic: Callable[[str, list[Arrival] | Replies], None] | None = None  # for a simulation
         self._register: Register | None = None
         self._names = FarmNames(feeder_id, fence, b"")
         self._relays: dict[str, Link] = {}  # by name
@@ -78,6 +79,8 @@ class DatagramLink:
     def take(self, relay: str, arrivals: list[Arrival]) -> list[tuple[str, TickFromFarm, float]]:
         """The messages in a relay's datagrams, each with its site and its age. Others are passed over."""
         self.follow_register()
+        if self.on_traffic:
+            self.on_traffic(relay, arrivals)
         now_s, heard = self._clock.uptime_s(), []
         for arrival in arrivals:
             if (site_id := self.routes.take(now_s, relay, arrival)) and arrival.payload:
@@ -119,5 +122,7 @@ class DatagramLink:
 
     def _flush(self) -> None:
         for relay, replies in self.routes.outbox():
+            if self.on_traffic:
+                self.on_traffic(relay, replies)
             if link := self._relays.get(relay):
                 link.send(replies, len(replies.payload) + _REQUEST_BYTES * len(replies.requests))

@@ -78,6 +78,7 @@ class RelayLinks:
     ) -> None:
         """`begin` is given each new session with a farm's first message, or None for a meter."""
         self.bad_peers = RateLimitedLog()
+        self.on_owner: Callable[[], object] = bool  # called before an owner gets datagrams, for a simulation
         self._claims, self._registered = claims, wire.Registered(b"")
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
@@ -226,6 +227,7 @@ class RelayLinks:
 
     def _link_datagrams(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
         for owner in filter(None, map(self._owner_of, feeder_ids)) if relay.offers_datagrams else ():
+            self.on_owner()
             owner.datagrams.link(relay.name, relay.link)
 
     def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:

@@ -69,7 +69,7 @@ class FarmRoutes:
         """Serve these names, each for its site. A farm whose name has gone loses its routes."""
         self._sites = sites
         for site_id, farm in self._farms.items():
-            farm.routes = {way: r for way, r in farm.routes.items() if self._site_of(r.header) == site_id}
+            farm.routes = {way: r for way, r in farm.routes.items() if self.site_of(r.header) == site_id}
 
     def greeted(self, now_s: float, site_id: str, boot: bytes) -> None:
         """Serve the boot that has just been given the farm's session. With none, serve only that session."""
@@ -89,7 +89,7 @@ class FarmRoutes:
 
     def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
         """The site that a datagram speaks for; None if it may speak for none."""
-        if not (site_id := self._site_of(arrival.header)):
+        if not (site_id := self.site_of(arrival.header)):
             return None
         (_, boot, counter), heard_s = split_header(arrival.header), now_s - arrival.age_s
         farm = self._farms.get(site_id)
@@ -112,6 +112,11 @@ class FarmRoutes:
             else:
                 self._unanswered[site_id] = None
         return site_id
+
+    def site_of(self, header: bytes) -> str | None:
+        """The site whose name is in a datagram's header, if that is served."""
+        name = split_header(header)[0]
+        return self._sites.get(name) or self._sites.get(with_any_key(name))
 
     def reaches(self, now_s: float, site_id: str) -> bool:
         """Whether a reply can be sent to this farm."""
@@ -165,10 +170,6 @@ class FarmRoutes:
             (relay, Replies(self._feeder_id, self._fence, payload, is_signal, requests))
             for (relay, payload, is_signal), requests in outbox.items()
         ]
-
-    def _site_of(self, header: bytes) -> str | None:
-        name = split_header(header)[0]
-        return self._sites.get(name) or self._sites.get(with_any_key(name))
 
     def _expect(self, site_id: str) -> None:
         self._expected[site_id] = None

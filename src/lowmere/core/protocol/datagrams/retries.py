@@ -81,6 +81,9 @@ class Retries:
         if now_s < self._waiting_since_s + LIFE_S:
             paths = [*home[1:], *self._next(REPLICAS_PER_RETRY + 1)]
             return paths[:1] + self._afford(now_s, paths[1:])
+        last = max(self._answered_s, key=self._answered_s.__getitem__, default=None)
+        if last and last.is_tls:  # UDP is blocked.
+            return [last]
         return home[1:] if home and self._detours % 2 else self._next(1)
 
     def retry(self, now_s: float) -> list[Path]:
