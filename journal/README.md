@@ -17,6 +17,7 @@ After adding one, run `.venv/bin/python scripts/journal.py index`. `make lint` c
 | decision | entries |
 |---|---|
 | Every feeder is steered by one signal, whose grants fit measured room | [one signal](decisions/one-signal.md), [a takeover in mid-rise](decisions/a-takeover-in-mid-rise.md), [cuts that chased noise](decisions/cuts-that-chased-noise.md), [a battery that starts late](decisions/a-battery-that-starts-late.md), [gain check](decisions/gain-check.md), [pooled probes](decisions/pooling-the-meters-probes.md), [two meters](decisions/two-meters.md) |
+| One loop steers every cap, from one record that a new owner takes over whole | [one loop and one record](decisions/one-loop-and-one-record.md) |
 | With no meters, farms add up their own draws under proved one-time pads | [the live sum](decisions/the-live-sum.md) |
 | A small hourly check allows a fallback allowance and awards, and what can't be seen is reserved for | [a small check](decisions/a-small-check.md), [the guard](decisions/the-guard.md), [one farm's word](decisions/one-farms-word.md), [a weeks fallback](decisions/a-weeks-fallback.md) |
 | Each farm has its own tariff, and a co-op can try it on its own files | [tariffs](decisions/tariffs.md), [their changed tests](decisions/replaced-tests-tariffs.md), [the trial](decisions/trial-on-meter-files.md) |

@@ -18,6 +18,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
 - 2027-01-10: [One decide() at a farm](one-decide-at-a-farm.md)
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
+- 2027-01-10: [One live loop over a list of constraints, and one record](one-loop-and-one-record.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
