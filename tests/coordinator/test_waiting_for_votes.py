@@ -92,6 +92,21 @@ async def test_a_signer_that_is_working_through_many_feeders_is_not_called_stopp
     assert votes.is_signing("a") is is_signing
 
 
+async def test_a_signer_that_has_voted_on_many_since_the_last_look_is_not_waited_for_unless_it_then_stops():
+    store, watch = with_digests(FEEDER_IDS), VoteWatch()
+    signer = new_signer(store, ALONE)
+    await signer._look()
+    await watch.read(store, ALONE.replicas, "a", FEEDER_IDS)
+    for each in FEEDER_IDS[:20]:
+        store.put(layout.FeederKeys(each).digest, encode(Digest()))
+    for each in FEEDER_IDS[:10]:
+        await signer._try_to_vote(each)
+    store.operations.clear()
+    assert (await watch.read(store, ALONE.replicas, "a", FEEDER_IDS)).is_signing("a") is True
+    assert sum(each.key == layout.VOTES for each in store.operations) == 1
+    assert (await watch.read(store, ALONE.replicas, "a", FEEDER_IDS)).is_signing("a") is False
+
+
 async def test_a_feeder_that_a_busy_signer_never_gets_to_stays_missing():
     store, watch = with_digests(FEEDER_IDS[:1]), VoteWatch()
     assert (await watch.read(store, ALONE.replicas, "a", FEEDER_IDS)).is_signing("a") is False

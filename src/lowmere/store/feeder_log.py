@@ -102,7 +102,7 @@ class FeederLog:
         """
         keys = self._keys
         # A takeover needs these next. Only the owner writes them, but for the list, which outcomes depend on.
-        ahead = list(map(Get, (REPLICA_LIST, keys.digest, keys.named, keys.live, keys.absences)))
+        ahead = list(map(Get, (REPLICA_LIST, keys.digest, keys.named, keys.live, keys.absences, keys.epochs)))
         tips, heads, *found = await self.read(Get(keys.tip), Get(keys.head), *ahead)
         self._read_ahead = dict(zip(ahead, found, strict=True))
         if tips:

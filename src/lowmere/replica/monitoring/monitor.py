@@ -149,6 +149,7 @@ class Monitor:
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
         votes = await self._votes.read(client, listed, up, sizes)
+        patient_until_s = -math.inf if votes.busy else patient_until_s
         replicas = tuple(
             replace(
                 each,

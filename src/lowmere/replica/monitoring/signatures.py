@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import Counter
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -19,6 +20,8 @@ from lowmere.store.copy_notes import COPY_S
 from lowmere.store.tables import Table, refresh
 from lowmere.store.votes import LOOK_S, VOTE_S
 
+MANY_VOTES = 5
+
 
 class MissingVote(NamedTuple):
     """A replica that has not voted on a feeder's last outcome."""
@@ -33,12 +36,17 @@ class Votes(NamedTuple):
     missing: set[MissingVote]
     on_their_way: set[MissingVote]  # Their replica is working through other feeders, or waits for the copies.
     starts_s: dict[str, float]  # by feeder, of the round that was looked at
+    busy: Collection[str] = ()  # The replicas that have just voted on many feeders, whose rounds end in turn.
 
     def is_signing(self, replica: str) -> bool | None:
-        """Whether it has voted on each feeder's last outcome; None while it is still at that."""
+        """Whether it has voted on each feeder's last outcome; None while it is still at that.
+
+        One that is `busy` may always be at that, and is plainly signing.
+        """
         if any(each.replica == replica for each in self.missing):
             return False
-        return None if any(each.replica == replica for each in self.on_their_way) else True
+        is_at_it = replica not in self.busy and any(each.replica == replica for each in self.on_their_way)
+        return None if is_at_it else True
 
     def judged(self, feeder: FeederHealth, listed: ReplicaList) -> FeederHealth:
         """The feeder, as read after this look, with what keeps its last outcome from the farms."""
@@ -66,9 +74,13 @@ class VoteWatch:
     ) -> Votes:
         """The votes that are not in. It waits up to VOTE_S for any that a replica in `up` newly lacks.
 
-        Every feeder's round ends at once, so a replica that votes on any meanwhile is taken to be at work.
+        Feeders' rounds end together, so a replica that votes on any meanwhile is taken to be at work.
+        So is one that has voted on many since the last look, and it is not waited for.
         """
+        seen = max(self._stored.revisions.values(), default=math.inf)
         await refresh(client, self._digests, self._stored, self._coming)
+        cast = Counter(name.rpartition("/")[2] for name, at in self._stored.revisions.items() if at > seen)
+        busy = {each.name for each in listed.replicas if cast[each.signing_key.hex()] >= MANY_VOTES}
         digests = {each: digest for each, digest in self._digests.rows.items() if each in feeder_ids}
         until_s, at_first = time.monotonic() + VOTE_S, None
         while True:
@@ -77,16 +89,16 @@ class VoteWatch:
             at_first = uncast if at_first is None else at_first
             # Only a lone replica's vote can wait for the outside copies for long.
             awaited = uncast if listed.majority > 1 else unstored
-            if {each for each in awaited if each.replica in up} <= self._missing:
+            if {each for each in awaited if each.replica in up and each.replica not in busy} <= self._missing:
                 break
             if time.monotonic() >= until_s:
                 break
             await asyncio.sleep(LOOK_S)
             await refresh(client, self._stored, self._coming)
-        at_work = {each.replica for each in (at_first | unstored) - uncast if each.replica in up}
+        at_work = {each.replica for each in (at_first | unstored) - uncast if each.replica in up} | busy
         missing = {each for each in uncast if each in self._missing or each.replica not in at_work}
         self._missing = {each for each in missing if each.replica in up}
-        return Votes(missing, awaited - missing, _starts_s(digests))
+        return Votes(missing, awaited - missing, _starts_s(digests), busy)
 
 
 def _starts_s(digests: dict[str, Item]) -> dict[str, float]:

@@ -105,6 +105,31 @@ class Calm:
         return now_s - self._since_s
 
 
+class Planner:
+    """One worker's decisions. It places nothing while all that the last one rested on stands."""
+
+    def __init__(self, me: WorkerId) -> None:
+        self._me, self._calm = me, Calm()
+        self._settled: object = None  # what it last decided to do nothing about
+        self._delays: tuple[object, dict[str, float]] = None, {}
+
+    def actions(self, now_s: float, view: ClusterView, held: Mapping[str, Holding]) -> list[Leave | Assign]:
+        """As `decide`. `now_s` is monotonic."""
+        calm_s = self._calm.observe(now_s, view.live)
+        is_calm = calm_s >= CALM_S_PER_FARM * sum(view.sizes.values())
+        if (state := (view.live, view.fences, view.sizes, view.resigned, held, is_calm)) == self._settled:
+            return []
+        actions = decide(self._me, view, held, calm_s)
+        self._settled = None if actions else state
+        return actions
+
+    def deadline_delays_s(self, view: ClusterView) -> dict[str, float]:
+        """As `placement.deadline_delays_s`."""
+        if (basis := (view.sizes, view.timings.upload_window_s, view.settings.round_s)) != self._delays[0]:
+            self._delays = basis, placement.deadline_delays_s(*basis)
+        return self._delays[1]
+
+
 class LostWorkers:
     """The workers that relays have lost. Relays know of a death at once, and the store only after seconds."""
 

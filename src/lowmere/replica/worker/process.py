@@ -12,7 +12,6 @@ from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.differences import Differences
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
-from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.settings import Timings
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link import messages as wire
@@ -36,12 +35,11 @@ from lowmere.replica.ownership.heartbeat import (
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.ownership.plan import (
     Assign,
-    Calm,
     Holding,
     Leave,
     LostWorkers,
+    Planner,
     StorePace,
-    decide,
     store_patience_s,
 )
 from lowmere.replica.ownership.reach import Stray
@@ -104,7 +102,7 @@ class Worker:
         self._view: ClusterView | None = None
         self._turns = self._view_turn = 0  # heartbeats that were begun, and the one that brought the view
         self._view_got_s, self._has_missed_a_beat = 0.0, False
-        self._pace, self._calm = StorePace(), Calm()
+        self._pace, self._planner = StorePace(), Planner(self._id)
         self._certificates = CertificateDesk(config, self._client)
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
@@ -195,7 +193,7 @@ class Worker:
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
-            _inform(self.owners(), view, self._own.replicas)
+            self._inform(self.owners(), view)
             verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._clock_watch.look()
@@ -232,7 +230,7 @@ class Worker:
         if self._is_stopping:
             self._leave([each for each in held if view.fences.get(each) != held[each].fence])
             return
-        actions = decide(self._id, view, held, self._calm.observe(_now_s(), view.live))
+        actions = self._planner.actions(_now_s(), view, held)
         self._leave([each.feeder_id for each in actions if isinstance(each, Leave)])
         # Read after the heartbeat, so it is that of the store that answered. It takes a clock that is sound.
         if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
@@ -250,7 +248,7 @@ class Worker:
             log.info("handing feeder %s to %s", feeder_id, taker.address, extra={"feeder": feeder_id})
         self._leave([each.feeder_id for each in given])
         taken = [each.feeder_id for each in made if each.worker == self._id]
-        _inform([self._take(each, fences[each], view, tasks) for each in taken], view, self._own.replicas)
+        self._inform([self._take(each, fences[each], view, tasks) for each in taken], view)
 
     def _may_move(self, action: Assign) -> bool:
         """A round may have opened since the decision to hand its feeder over."""
@@ -278,6 +276,21 @@ class Worker:
         running = self._resignations.run_owner(owner, view.settings)
         self._ownerships[feeder_id] = owner, tasks.create_task(running)
         return owner
+
+    def _inform(self, owners: Collection[Owner], view: ClusterView) -> None:
+        timings, names = view.timings, {replica.name for replica in self._own.replicas.replicas}
+        # A removed replica's heartbeats stay.
+        addresses = placement.addresses(each for each in view.missed if each.replica in names)
+        delays_s = self._planner.deadline_delays_s(view)
+        redial_s = placement.redial_within_s(sum(view.sizes.values()), timings.patience_s)
+        for owner in owners:
+            owner.is_upgraded = view.is_upgraded
+            owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
+            clock = owner.clock_check
+            owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
+            owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
+            if machine := owner.machine:
+                machine.are_redials_paced = redial_s > 0
 
     def _take_changes(self, feeder_ids: Collection[str] | None) -> None:
         self._meters.notice(feeder_ids)
@@ -402,24 +415,6 @@ class Worker:
 def _now_s() -> float:
     """The event loop's time, which a simulation can replace."""
     return asyncio.get_running_loop().time()
-
-
-def _inform(owners: Collection[Owner], view: ClusterView, listed: ReplicaList) -> None:
-    if not owners:
-        return
-    timings, names = view.timings, {replica.name for replica in listed.replicas}
-    # A removed replica's heartbeats stay.
-    addresses = placement.addresses(each for each in view.missed if each.replica in names)
-    delays_s = placement.deadline_delays_s(view.sizes, timings.upload_window_s, view.settings.round_s)
-    redial_s = placement.redial_within_s(sum(view.sizes.values()), timings.patience_s)
-    for owner in owners:
-        owner.is_upgraded = view.is_upgraded
-        owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
-        clock = owner.clock_check
-        owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
-        owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
-        if machine := owner.machine:
-            machine.are_redials_paced = redial_s > 0
 
 
 def _most_waiting(view: ClusterView) -> int:
