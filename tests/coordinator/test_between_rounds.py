@@ -50,7 +50,7 @@ def share_kw(scene):  # noqa: F811
 
 
 def shown(scene):  # noqa: F811
-    return scene.owner.feedback.status(scene.now_s())
+    return scene.owner.live_loop.status(scene.now_s())
 
 
 @pytest.mark.parametrize("metered", [True, False])

@@ -48,7 +48,7 @@ class Substation:
 
     async def run(self, seconds, **parts_of_cap):
         for _ in range(seconds // 5):
-            live, now_s = self.scene.owner.feedback, self.scene.clock.now_s()
+            live, now_s = self.scene.owner.live_loop, self.scene.clock.now_s()
             for meter_id, part in parts_of_cap.items():
                 live.read(now_s, meter_id, now_s, part * CAP_KW + 1e-6 * (now_s % 10))
             live.decisions(now_s)
@@ -83,7 +83,7 @@ def station(scene):  # noqa: F811
 
 @pytest.mark.parametrize("roster", [False], indirect=True)
 async def test_with_no_meter_the_draw_is_the_farms_sum_with_its_reserves_and_its_breaches(station):
-    live, clock = station.scene.owner.feedback, station.scene.clock
+    live, clock = station.scene.owner.live_loop, station.scene.clock
     live_sum, kw = PlainSum(live.ranges, 1.0, np.random.default_rng(0)), np.zeros(len(live.site_ids))
     kw[:], kw[0] = live.ranges.high_kw, np.nan
     for tick in range(92):
@@ -248,7 +248,7 @@ async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
 
 async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_halved(station):
     state = CheckState(sold_kw=pack(np.full(DAY, 400.0)))
-    station.scene.owner.feedback.follow(RoundChecked(dump_state(state)))
+    station.scene.owner.live_loop.follow(RoundChecked(dump_state(state)))
     await station.run(60, one=0.95, other=0.95)
     gauges, now = await station.gauges(), (await station.live()).now
     assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (0, 400_000)
@@ -267,8 +267,8 @@ async def test_the_meters_reading_goes_when_the_meters_do(station):
     await station.run(10, one=0.9)
     machine = station.scene.owner.machine
     machine.revise(replace(ROSTER, metered=False), machine.outlook)
-    station.scene.owner.feedback.follow(*machine.news())
-    station.scene.owner.feedback.decisions(station.scene.clock.now_s())
+    station.scene.owner.live_loop.follow(*machine.news())
+    station.scene.owner.live_loop.decisions(station.scene.clock.now_s())
     await station.record()
     now = (await station.live()).now
     assert (now.source, now.draw_kw, now.meters) == ("farms", None, {})
@@ -276,7 +276,7 @@ async def test_the_meters_reading_goes_when_the_meters_do(station):
 
 async def test_slow_batteries_are_a_notice_and_what_the_signal_allows_for_them_is_shown(station):
     for site in ROSTER.sites:
-        station.scene.owner.feedback.responses.report(site.site_id, 35)
+        station.scene.owner.live_loop.responses.report(site.site_id, 35)
     await station.run(10, one=0.5, other=0.5)
     notices = (await station.scene.monitor.health()).notices
     assert any("batteries take up to 35 s to answer" in each.text for each in notices)

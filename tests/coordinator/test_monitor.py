@@ -319,7 +319,7 @@ async def test_a_new_owner_keeps_the_reports_of_absent_farms_and_the_old_one_can
 async def test_a_new_owner_allows_for_the_slow_batteries_that_the_last_one_heard_of(prompt):
     await faults_after(prompt, dict.fromkeys(FARMS, HealthReport("1.0", (), 35)))
     await prompt.take_over()
-    responses = prompt.owner.feedback.responses
+    responses = prompt.owner.live_loop.responses
     responses.begin(ROSTER)
     assert responses.allowed_s == ROSTER.response_s
     await faults_after(prompt, {})

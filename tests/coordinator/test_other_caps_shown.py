@@ -34,7 +34,7 @@ async def test_a_breach_across_two_owners_is_an_alarm_and_is_in_the_proof(
 ):
     clock = station.scene.clock
     for is_first in True, False:
-        live = station.scene.owner.feedback
+        live = station.scene.owner.live_loop
         station.enrol({"one": MeterEnrolment(), "other": MeterEnrolment()})
         live_sum, everyone = (
             PlainSum(live.ranges, 1.0, np.random.default_rng(0)),

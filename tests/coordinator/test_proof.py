@@ -64,7 +64,7 @@ async def test_a_clock_that_nothing_vouches_for_proves_nothing(station, part, ve
     clock.guard.confirmed_s = clock.read().feeder_s if is_confirmed else None
     for number in range(farms):
         clock.heard(f"farm-{number}", clock.read().wall_s)
-    owner.feedback.doubt_clock(clock.error_s(), clock.is_witnessed())
+    owner.live_loop.doubt_clock(clock.error_s(), clock.is_witnessed())
     await station.run(930, one=part, other=part)
     (row,) = await rows(station.scene.store)
     assert row["over_cap"] == (verdict if farms >= 3 or is_confirmed else "possibly")
@@ -80,11 +80,11 @@ async def test_a_clock_that_was_fast_clears_no_breach_in_the_time_that_it_filled
     clock = station.scene.clock
     await station.run(10, one=0.4, other=0.4)
     clock._now_s += fast_s
-    station.scene.owner.feedback.doubt_clock(900.0)
+    station.scene.owner.live_loop.doubt_clock(900.0)
     await station.run(1780, one=0.4, other=0.4)
     assert "no" not in {row["over_cap"] for row in await rows(station.scene.store)}
     clock._now_s -= fast_s
-    station.scene.owner.feedback.doubt_clock(0.0)
+    station.scene.owner.live_loop.doubt_clock(0.0)
     if is_handed_over:
         await station.change_owner()
     await station.run(20, one=1.2, other=1.2)
@@ -96,7 +96,7 @@ async def test_a_clock_that_was_fast_clears_no_breach_in_the_time_that_it_filled
 
 @pytest.mark.parametrize("roster", [False], indirect=True)
 async def test_a_sum_that_lacks_a_farm_says_how_much_more_the_draw_may_have_been(station):
-    live, clock = station.scene.owner.feedback, station.scene.clock
+    live, clock = station.scene.owner.live_loop, station.scene.clock
     live_sum, kw = PlainSum(live.ranges, 1.0, np.random.default_rng(0)), np.full(len(live.site_ids), 5.0)
     kw[0] = np.nan
     for tick in range(92):

@@ -177,7 +177,7 @@ async def test_a_feeder_with_fewer_than_two_meters_takes_no_meters_reading(scene
     scene.enrol_meters(["main"])
     scene.owner.notice()
     await scene.meter(60)
-    assert scene.farms[ONE].signals() == [] and not scene.owner.feedback.intervals
+    assert scene.farms[ONE].signals() == [] and not scene.owner.live_loop.intervals
 
 
 @in_virtual_time

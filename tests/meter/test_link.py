@@ -45,7 +45,7 @@ class Rig:
         self.loaded.set()
         self.machine, self.excesses = object(), []
         self.gaps_s, self.means = [], []
-        self.feedback = SimpleNamespace(
+        self.live_loop = SimpleNamespace(
             ask_for_mean=lambda *_: self.gaps_s and self.gaps_s.pop(),
             read_mean=lambda _, *answer: self.means.append(answer),
         )

@@ -36,9 +36,9 @@ class Rig:
     def __init__(self) -> None:
         self.told, self.revisions = [], itertools.count(1)
         self.owner = Owner("f", 1, None, None, SimulatedClock(NOW_S), None, tell_meters=self._tell)
-        self.feedback, self.live_sum = self.owner.feedback, self.owner.live_sum
+        self.live_loop, self.live_sum = self.owner.live_loop, self.owner.live_sum
         self.set(("none", "none"), True)
-        excess = lambda *answer: self.feedback.read_excess(NOW_S, *answer)  # noqa: E731
+        excess = lambda *answer: self.live_loop.read_excess(NOW_S, *answer)  # noqa: E731
         self.live_sum.begin(SimpleNamespace(read_sum=self._steer, read_excess=excess))
 
     @property
@@ -61,8 +61,8 @@ class Rig:
         self.told.append(compare or self.live_sum.wants_readings)
 
     def _steer(self, reading) -> None:
-        self.feedback.read_sum(NOW_S, reading)
-        self.feedback.decisions(NOW_S, np.ones(12, bool))
+        self.live_loop.read_sum(NOW_S, reading)
+        self.live_loop.decisions(NOW_S, np.ones(12, bool))
 
 
 def test_draws_are_summed_only_while_no_meter_can_send_a_reading():
@@ -87,12 +87,12 @@ def test_a_lone_meter_is_asked_about_the_sum_with_its_reserves_and_its_excess_is
     rig.set(("joined", "none"), True)
     assert not rig.live_sum.read_excess(Excess(3))
     summing, kw = (
-        PlainSum(rig.feedback.ranges, 0.0, np.random.default_rng(0)),
+        PlainSum(rig.live_loop.ranges, 0.0, np.random.default_rng(0)),
         np.r_[np.nan, np.full(11, 60.0)],
     )
     for tick, steps in enumerate((3, 0, 0)):
         rig.live_sum.on_reading(summing.tick(tick, NOW_S, kw, np.zeros(12)))
-        status = rig.feedback.status(NOW_S)
+        status = rig.live_loop.status(NOW_S)
         excess_kw = status.reserves_kw.pop("meter_excess_kw")
         assert excess_kw == pytest.approx(60 * (tick >= 1), abs=1e-6)
         assert rig.told[-1].allowed_kw == pytest.approx(status.draw_kw + sum(status.reserves_kw.values()))
@@ -103,14 +103,14 @@ def test_a_lone_meter_is_asked_about_the_sum_with_its_reserves_and_its_excess_is
 def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum_lacks():
     sites = tuple(replace(site, branch_id="mill", import_kw=300.0) for site in FEEDER.sites)
     feeder, rig = replace(FEEDER, cap_kw=9000.0, sites=sites, branches=(Branch("mill", 2000.0),)), Rig()
-    rig.feedback.follow(CapsInForce(feeder, outlook_at(int(NOW_S // 900), 9000.0, (), ())))
+    rig.live_loop.follow(CapsInForce(feeder, outlook_at(int(NOW_S // 900), 9000.0, (), ())))
     enrolments = dict.fromkeys("ab", MeterEnrolment(key=b"1", branch_id="mill"))
     rig.owner.follow_meters(Meters("f", enrolments, next(rig.revisions)))
-    summing, ticks = PlainSum(rig.feedback.ranges, 0.0, np.random.default_rng(0)), itertools.count()
+    summing, ticks = PlainSum(rig.live_loop.ranges, 0.0, np.random.default_rng(0)), itertools.count()
 
     def reserved_kw():
         rig.live_sum.on_reading(summing.tick(next(ticks), NOW_S, np.r_[np.nan, np.full(11, 150.0)]))
-        return rig.feedback.status(NOW_S).constraints[1].reserved_kw
+        return rig.live_loop.status(NOW_S).constraints[1].reserved_kw
 
     guarded_kw, asked = reserved_kw(), rig.told[-1]
     assert not rig.live_sum.wants_readings and (asked.branch_id, asked.cap_kw) == ("mill", 2000)
@@ -123,7 +123,7 @@ def test_a_branchs_meters_send_no_reading_and_say_nothing_of_a_farm_that_its_sum
 async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap():
     rig = Rig()
     rig.set(("joined", "none"), True)
-    rig.feedback.begin(NOW_S - 20)
+    rig.live_loop.begin(NOW_S - 20)
     running = asyncio.create_task(rig.live_sum.run())
     await asyncio.sleep(0)
     running.cancel()
@@ -131,7 +131,7 @@ async def test_with_no_sum_a_meter_is_asked_only_whether_it_reads_over_the_cap()
     assert answers == {Excess(0), Excess(0, None, 1)}
     assert (
         rig.live_sum.read_excess(Excess(0, None, 1), "0")
-        and rig.feedback.state.constraints["import"].log.over_s is not None
+        and rig.live_loop.state.constraints["import"].log.over_s is not None
     )
 
 
@@ -140,7 +140,7 @@ def test_a_farm_that_was_listed_between_two_owners_is_told_that_every_sum_has_la
     last.live_sum.absences.record.began_s = NOW_S - 9000
     sites = (*FEEDER.sites, replace(FEEDER.sites[0], site_id="new"))
     new.live_sum.machine.follow(NOW_S, None)
-    new.feedback.follow(
+    new.live_loop.follow(
         CapsInForce(replace(FEEDER, sites=sites), outlook_at(int(NOW_S // 900), 1000.0, (), ()))
     )
     new.live_sum.absences.record = decode(encode(last.live_sum.absences.record), Absences)

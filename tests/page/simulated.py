@@ -139,7 +139,7 @@ class SimulatedReplica:
         for _ in range(seconds // 10):
             now_s = self.clock.now_s()
             for feeder in (each for each in self.feeders if each.feeder_id in kw_by_feeder):
-                live, kw = self.owners[feeder.feeder_id].feedback, kw_by_feeder[feeder.feeder_id]
+                live, kw = self.owners[feeder.feeder_id].live_loop, kw_by_feeder[feeder.feeder_id]
                 everyone = np.ones(len(live.site_ids), bool)
                 for meter_id in METER_IDS if feeder.metered else ():
                     live.read(now_s, meter_id, now_s, kw + 1e-4 * (now_s % 100))

@@ -99,7 +99,7 @@ def test_a_sum_that_is_below_zero_only_by_its_noise_is_not_called_export(page, t
     with simulated_replica(tmp_path, branched("feeder")) as replica:
         replica.edit = as_if_farms_answered
         replica.do(replica.draw(960, feeder=0.0))
-        while replica.owners["feeder"].feedback.status(replica.clock.now_s()).draw_kw >= 0:
+        while replica.owners["feeder"].live_loop.status(replica.clock.now_s()).draw_kw >= 0:
             replica.do(replica.draw(10, feeder=0.0))
         replica.open(page)
         expect_verdict(page, "good", "At about 0% of the cap")

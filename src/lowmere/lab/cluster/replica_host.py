@@ -80,7 +80,7 @@ class PacedProcess:
                 self._runner.send(control.Owned({}))
             elif isinstance(message, control.AskStatus):
                 statuses = {
-                    each.feeder_id: each.feedback.status(self.clock.now_s()) for each in self.owners()
+                    each.feeder_id: each.live_loop.status(self.clock.now_s()) for each in self.owners()
                 }
                 self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):

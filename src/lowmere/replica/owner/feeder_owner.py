@@ -98,7 +98,7 @@ class Owner:
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
-        self.feedback = FeederLoop()
+        self.live_loop = FeederLoop()
         self.welcome: Welcome | None = None
         self.deadline_delay_s = 0.0  # of its rounds, so that feeders are checked in turn
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
@@ -113,7 +113,7 @@ class Owner:
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.datagrams = DatagramLink(feeder_id, fence, clock, own, self._served)
         self.signals: SignalSender | None = None  # while there is a machine
-        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.feedback, tell_meters, deals)
+        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.live_loop, tell_meters, deals)
         self._relays, self.live_sum.send_datagrams = self.live_sum.relays, self.datagrams.send
         self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None
@@ -135,7 +135,7 @@ class Owner:
             self.clock_check.is_restoring = stored.gap.is_restoring
             self.clock_check.first_round_ever = 0 if head or entries else stored.gap.first_round
             config, history = self._config_of(stored), (head, entries, stored.gap.first_round, stored.gap.end)
-            machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.measured)
+            machine = RoundMachine(self._now(), config, self._own, *history, self.live_loop.measured)
             await self._changes.take_orders(machine)
             await self._begin(machine)
             await self._changes.take(machine)
@@ -144,13 +144,13 @@ class Owner:
                 self._flush(machine)  # before that farm connects, since it has been told
             self.live_sum.absences.record, sum_record = await self._log.live_sum()
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
-                self.feedback.inherit(self._clock.now_s(), last.loop)
+                self.live_loop.inherit(self._clock.now_s(), last.loop)
             lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
             self.signals = signals = SignalSender(
                 self.feeder_id,
                 self.fence,
                 self._own.key,
-                self.feedback,
+                self.live_loop,
                 lease,
                 self._clock,
                 self.connections,
@@ -208,7 +208,7 @@ class Owner:
     def admits(self, site_id: str) -> bool:
         """Whether the round has this farm, or the live loop does, which follows the roster at once."""
         machine = self.machine
-        return bool(machine and (site_id in machine.config.site_ids or site_id in self.feedback.site_ids))
+        return bool(machine and (site_id in machine.config.site_ids or site_id in self.live_loop.site_ids))
 
     def joined(
         self,
@@ -250,7 +250,7 @@ class Owner:
                 return
             case HealthReport():
                 self.new_reports[site_id] = message
-                self.feedback.responses.report(site_id, message.response_s)
+                self.live_loop.responses.report(site_id, message.response_s)
                 return
             case Rejected():
                 machine.reject(site_id, message)
@@ -338,7 +338,7 @@ class Owner:
         if 0 < meters.revision <= self._meters_revision:  # At 0 they have been deleted.
             return
         self._meters_revision = meters.revision
-        self.feedback.enrol({meter_id: each.branch_id for meter_id, each in meters.joined.items()})
+        self.live_loop.enrol({meter_id: each.branch_id for meter_id, each in meters.joined.items()})
         self.live_sum.has_posted_meter = any(each.posts_to_api for each in meters.joined.values())
         self.live_sum.follow()
 
@@ -432,8 +432,8 @@ class Owner:
     def _flush(self, machine: RoundMachine) -> None:
         """Pass on what the machine has for the live loop and the farms, and wake the driver."""
         if news := machine.news():
-            self.feedback.follow(*news)
-            if self.feedback.is_urgent and self.signals:
+            self.live_loop.follow(*news)
+            if self.live_loop.is_urgent and self.signals:
                 self.signals.tick()
             self.live_sum.noise_kw = machine.config.noise_kw
             self.live_sum.follow()

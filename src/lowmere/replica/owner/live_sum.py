@@ -42,7 +42,7 @@ class LiveSum:
         fence: int,
         clock: Clock,
         connections: Mapping[str, Peer],
-        feedback: FeederLoop,
+        live_loop: FeederLoop,
         tell_meters: Callable[[Compare | None], None],
         window: DealWindow | None = None,
     ) -> None:
@@ -56,7 +56,7 @@ class LiveSum:
         self.noise_kw, self.has_posted_meter = 0.0, False
         self.absences = AbsenceNotices(connections)
         self._is_unstored = asyncio.Event()
-        self._feedback, self._tell_meters = feedback, tell_meters
+        self._live_loop, self._tell_meters = live_loop, tell_meters
         self._compared: dict[str, tuple[Compare, float | None]] = {}  # by branch: a question, and its sum
         self._asked_s = -math.inf  # when it last looked for meters that have no sum to check
         self._connections = connections
@@ -80,7 +80,7 @@ class LiveSum:
             self.machine.advance(self._clock.uptime_s())
             self._flush()
             self._ask_with_no_sum(now_s)
-            asks_s = self._asked_s + TICK_S if self._feedback.meters_branch else now_s + 6 * TICK_S
+            asks_s = self._asked_s + TICK_S if self._live_loop.meters_branch else now_s + 6 * TICK_S
             self._wake_s = min(self._on_feeders_clock(self.machine.wake_s), asks_s)
             self._sleep = asyncio.create_task(self._clock.sleep_until(self._wake_s))
             try:
@@ -107,7 +107,7 @@ class LiveSum:
         """Whether the feeder's meters may send their readings."""
         plan = self.machine.plan
         is_of_draws = bool(plan and plan.ranges.quantity == Quantity.DRAW)
-        return bool(self.signals) and self._feedback.is_metered and not is_of_draws
+        return bool(self.signals) and self._live_loop.is_metered and not is_of_draws
 
     def begin(self, signals: SignalSender) -> None:
         """Start, once the feeder's roster and meters are known."""
@@ -123,13 +123,13 @@ class LiveSum:
         """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""
         if not self.signals:
             return
-        ranges = self._feedback.ranges
+        ranges = self._live_loop.ranges
         # A reading that is posted to the API reaches a replica whether or not it is wanted.
         if ranges and ranges.quantity == Quantity.DRAW and self.has_posted_meter:
             text = "feeder %s has no live sum while a meter posts to the API, unless two meters steer it"
             log.warning(text, self._feeder_id, extra={"feeder": self._feeder_id})
             ranges = None
-        plan = SumPlan(self._feedback.site_ids, ranges, self.noise_kw) if ranges else None
+        plan = SumPlan(self._live_loop.site_ids, ranges, self.noise_kw) if ranges else None
         if plan and not (self.machine.plan and self.machine.plan.site_ids == plan.site_ids):
             self.absences.record.follow_roster(self._clock.now_s(), plan.site_ids)
         self.machine.follow(self._clock.uptime_s(), plan)
@@ -148,7 +148,7 @@ class LiveSum:
 
     def read_excess(self, excess: Excess, meter_id: str = "") -> bool:
         """Take a meter's answer. False if it has not been asked."""
-        compared = self._compared.get(self._feedback.meters_branch.get(meter_id, ""))
+        compared = self._compared.get(self._live_loop.meters_branch.get(meter_id, ""))
         if not (self.signals and compared):
             return False
         compare, total_kw = compared
@@ -196,7 +196,7 @@ class LiveSum:
             return
         self.signals.read_sum(reading)
         if reading.quantity == Quantity.DRAW:
-            for question, total_kw in self._feedback.questions(self._clock.now_s(), reading):
+            for question, total_kw in self._live_loop.questions(self._clock.now_s(), reading):
                 self._compared[question.branch_id] = (compare := Compare(*question)), total_kw
                 self._tell_meters(compare)
 
@@ -204,7 +204,7 @@ class LiveSum:
         if self._asked_s <= now_s < self._asked_s + TICK_S:
             return
         self._asked_s = now_s
-        for question in self._feedback.questions_with_no_sum(now_s) if self.signals else ():
+        for question in self._live_loop.questions_with_no_sum(now_s) if self.signals else ():
             self._compared[question.branch_id] = (compare := Compare(*question)), None
             self._tell_meters(compare)
 

@@ -68,7 +68,7 @@ class SignalSender:
         feeder_id: str,
         fence: int,
         key: Ed25519PrivateKey,
-        feedback: FeederLoop,
+        live_loop: FeederLoop,
         lease: Lease,
         clock: Clock,
         connections: Mapping[str, Peer],
@@ -76,7 +76,7 @@ class SignalSender:
     ) -> None:
         self._datagrams = datagrams
         self._feeder_id, self._fence, self._key = feeder_id, fence, key
-        self._feedback, self._lease, self._clock, self._connections = feedback, lease, clock, connections
+        self._live_loop, self._lease, self._clock, self._connections = live_loop, lease, clock, connections
         self.last: Signal | None = None  # that it sent
         self._awaits_lease = False
         self._is_timed = True  # as the last live sum was
@@ -88,43 +88,43 @@ class SignalSender:
 
     def ranges(self) -> Ranges | None:
         """Those of the live sum that the feeder needs; None until its roster is known."""
-        return self._feedback.ranges
+        return self._live_loop.ranges
 
     async def run(self) -> None:
         """Keep the lease until cancelled, or Fenced."""
-        self._feedback.begin(self._clock.now_s())
+        self._live_loop.begin(self._clock.now_s())
         await self._lease.keep_renewed(self._send_missed_tick)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a meter's reading, and send a signal if one is due."""
         now_s = self._clock.now_s()
-        self._feedback.read(now_s, meter_id, measured_s, kw)
-        if self._feedback.is_metered and self._feedback.is_due(now_s):
+        self._live_loop.read(now_s, meter_id, measured_s, kw)
+        if self._live_loop.is_metered and self._live_loop.is_due(now_s):
             self.tick()
 
     def read_sum(self, reading: SumReading) -> None:
         """Take a live sum. One of draws is answered with a signal at once."""
         self._is_timed = reading.is_timed
-        self._feedback.read_sum(self._clock.now_s(), reading)
-        if not self._feedback.is_metered:
+        self._live_loop.read_sum(self._clock.now_s(), reading)
+        if not self._live_loop.is_metered:
             self.tick()
 
     def read_excess(self, answer: Answer, meter_id: str) -> None:
         """Take what a meter says of the last sum."""
-        self._feedback.read_excess(self._clock.now_s(), answer, meter_id)
+        self._live_loop.read_excess(self._clock.now_s(), answer, meter_id)
 
     def tick(self) -> None:
         """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""
         # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
-        uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._feedback.site_ids
+        uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._live_loop.site_ids
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
         connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
         connected |= np.array(self._datagrams.reached(site_ids), bool)
         signals = []
-        for recipients, decision in self._feedback.decisions(now_s, connected):
-            if not (self._is_timed or self._feedback.is_metered):
+        for recipients, decision in self._live_loop.decisions(now_s, connected):
+            if not (self._is_timed or self._live_loop.is_metered):
                 decision = decision._replace(increment=0.0, export_increment=0.0)
             self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
             signals.append((list(compress(site_ids, recipients.tolist())), self.last))

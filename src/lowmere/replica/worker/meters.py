@@ -131,7 +131,7 @@ class MeterServer:
                 connection.write(frame(MeterRenewed(certificate)))
             else:
                 if owner and isinstance(message, PastMean):
-                    owner.feedback.read_mean(
+                    owner.live_loop.read_mean(
                         self._clock.now_s(), connection.site_id, message.covered_s, message.kw
                     )
                 is_taken = isinstance(message, FeederReading | Excess) and self._take(meter, message)
@@ -146,7 +146,7 @@ class MeterServer:
         if not owner.live_sum.wants_readings or age_s < -MAX_LEAD_S:
             return False
         owner.read_meter(meter.connection.site_id, self._clock.now_s() - max(age_s, 0.0), reading.kw)
-        if last_s := owner.feedback.ask_for_mean(self._clock.now_s(), meter.connection.site_id):
+        if last_s := owner.live_loop.ask_for_mean(self._clock.now_s(), meter.connection.site_id):
             meter.connection.write(frame(AskMean(self._clock.uptime_s() - last_s)))
         return True
 

@@ -287,7 +287,7 @@ class Worker:
             owner.is_upgraded = view.is_upgraded
             owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
             clock = owner.clock_check
-            owner.feedback.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
+            owner.live_loop.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
             owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
             if machine := owner.machine:
                 machine.are_redials_paced = redial_s > 0

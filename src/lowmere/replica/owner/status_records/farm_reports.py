@@ -74,7 +74,7 @@ class ReportRecorder:
             return
         if self._reports is None:
             self._reports = self._stored = await read_reports(self._client, owner.feeder_id)
-            owner.feedback.responses.inherit(
+            owner.live_loop.responses.inherit(
                 {site_id: each.response_s for site_id, each in self._reports.items()}
             )
         if not owner.new_reports and register.revisions == self._revisions:

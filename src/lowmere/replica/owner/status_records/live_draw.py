@@ -95,7 +95,7 @@ class DrawRecorder:
         now_s, recording, inputs = self._clock.now_s(), self._recordings[owner], _inputs_of(owner)
         alarms = recording.alarms if self._clock.uptime_s() < recording.since_s + RELEARN_S else ()
         record = DrawRecord(
-            owner.fence, machine.round, time.time(), now_s, owner.feedback.handover(now_s), alarms
+            owner.fence, machine.round, time.time(), now_s, owner.live_loop.handover(now_s), alarms
         )
         if (findings := _findings_in(record)) == recording.findings and not is_due:
             return
