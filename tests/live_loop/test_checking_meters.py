@@ -331,3 +331,13 @@ def test_the_guard_returns_once_the_lone_meter_is_silent_or_in_doubt_and_the_ope
     feeder.run(120)
     assert guard_kw(feeder) > 3 * freed_kw
     assert "meter main" in feeder.alarm_text or gains == {"main": 1.3}
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("hidden_kw", [35.0, 45.0, 55.0, 65.0])
+def test_a_steady_lie_near_a_lone_meters_tolerance_causes_no_breach(hidden_kw, seed):
+    """The tolerance is about 67 kW, and the sum's noise 15."""
+    feeder = with_one_meter(seed=seed)
+    feeder.want[0], feeder.load_kw[0], feeder.added_kw[0] = 0, feeder.load_kw[0] + hidden_kw, -hidden_kw
+    feeder.run(7200)
+    assert feeder.worst_mean < 1

@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.time import INTERVAL_S
-from lowmere.core.live.checking_meters import CheckingMeters, tolerated_kw
+from lowmere.core.live.checking_meters import CheckingMeters, unnoticed_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export_meters import UnlistedExport
 from lowmere.core.live.ledger import Ledger, rounding_s
@@ -84,7 +84,7 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         seen = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
         guard_kw, slack_kw = (
             seen.reserves_kw["guard_kw"],
-            tolerated_kw(constraint.cap_kw(now_s), seen.noise_kw),
+            unnoticed_kw(constraint.cap_kw(now_s), seen.noise_kw),
         )
         freed_kw = self.checking.freed_kw(now_s, guard_kw, slack_kw, response_s)
         left_kw = {**seen.reserves_kw, "guard_kw": guard_kw - freed_kw}

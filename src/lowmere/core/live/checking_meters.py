@@ -171,23 +171,31 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         """Whether a meter has lately refused to vouch."""
         return self.objected_s is not None and 0 <= now_s - self.objected_s < DOUBTED_S
 
-    def freed_kw(self, now_s: float, guard_kw: float, tolerated_kw: float, response_s: float) -> float:
+    def freed_kw(self, now_s: float, guard_kw: float, unnoticed_kw: float, response_s: float) -> float:
         """The part of the guard that need not be reserved now."""
         is_vouched_for = any(abs(now_s - at_s) <= ANSWER_LIFE_S for at_s in self._vouched_s.values())
         if not is_vouched_for or self.is_doubted(now_s):
             return 0.0
-        return freeable_kw(guard_kw, tolerated_kw, response_s)
+        return freeable_kw(guard_kw, unnoticed_kw, response_s)
 
 
-def freeable_kw(guard_kw: float, tolerated_kw: float, response_s: float) -> float:
+def freeable_kw(guard_kw: float, unnoticed_kw: float, response_s: float) -> float:
     """The part of the guard that a meter frees by vouching.
 
-    What stays covers a lie within the tolerance, and a whole one until the meter and the batteries answer.
+    What stays covers a lie that can go unnoticed, and a whole one until the meter and the batteries answer.
     """
     late_s = ANSWER_LIFE_S + TICK_S + response_s
-    return max(guard_kw * (1 - late_s / INTERVAL_S) - tolerated_kw, 0.0)
+    return max(guard_kw * (1 - late_s / INTERVAL_S) - unnoticed_kw, 0.0)
 
 
 def tolerated_kw(cap_kw: float, noise_kw: float) -> float:
     """By how much a meter may read more than a sum and still vouch for it."""
     return TOLERANCE * cap_kw + TOLERATED_NOISE * noise_kw
+
+
+def unnoticed_kw(cap_kw: float, noise_kw: float) -> float:
+    """The most that a farm can hide from a meter for long.
+
+    No farm knows a sum's noise, so the meter objects to any more than this at one sum in six, or oftener.
+    """
+    return tolerated_kw(cap_kw, noise_kw) - noise_kw

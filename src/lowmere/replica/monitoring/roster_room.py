@@ -2,7 +2,7 @@
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import room_taken
-from lowmere.core.live.checking_meters import freeable_kw, tolerated_kw
+from lowmere.core.live.checking_meters import freeable_kw, unnoticed_kw
 from lowmere.core.secagg.noise import noise_on
 from lowmere.replica.monitoring.room import UnseenRoom
 
@@ -18,7 +18,7 @@ def unseen_room(feeder: Feeder, state: bytes = b"") -> UnseenRoom | None:
         "losses": room.losses_kw,
         "sites not installed": room.uninstalled_kw,
     }
-    slack_kw = tolerated_kw(feeder.cap_kw, noise_on(feeder))
+    slack_kw = unnoticed_kw(feeder.cap_kw, noise_on(feeder))
     return UnseenRoom(
         {label: round(kw, 1) for label, kw in parts_kw.items() if kw},
         round(room.total_kw, 1),
