@@ -132,7 +132,7 @@ def test_status_says_what_the_reserves_take_and_when_meters_would_pay(import_kw,
     )
     assert "guard" in line and "losses 44 kW" in line and ("would pay" in line) == pays
     assert (0.8 * room.parts_kw["guard"] < room.one_meter_frees_kw < room.parts_kw["guard"]) == pays
-    assert ("One feeder meter frees none" in line) != pays
+    assert f"One feeder meter frees {room.one_meter_frees_kw:.0f} kW" in line
     assert "at most" not in line and "more while any farm is absent" in line
     assert unseen_room(replace(roster, metered=True)) is None
     assert unseen_room(replace(roster, metered=True, meters=1)) == room

@@ -22,6 +22,5 @@ class UnseenRoom(Struct, frozen=True):
         )
         if self.without_solar_kw is not None:
             text += f". That falls to {self.without_solar_kw:.0f} kW if the farms not yet heard have no solar"
-        one = f"{self.one_meter_frees_kw:.0f} kW" if self.one_meter_frees_kw else "none"
-        text += f". One feeder meter frees {one} of that"
+        text += f". One feeder meter frees {self.one_meter_frees_kw:.0f} kW of that"
         return text + ". Two feeder meters would free it, and would pay off" * self.meters_would_pay
