@@ -1,6 +1,7 @@
 """An owner's datagrams: its `FarmRoutes`, joined to the register, the clock and the links to the relays."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterable
 from typing import NoReturn, cast
 
@@ -39,6 +40,7 @@ class DatagramLink:
         self._register: Register | None = None
         self._names = FarmNames(feeder_id, fence, b"")
         self._relays: dict[str, Link] = {}  # by name
+        self._untimed: set[str] = set()  # farms whose last datagram was an empty knock
 
     async def run(self) -> NoReturn:
         """Look for silent farms, until cancelled."""
@@ -83,11 +85,14 @@ class DatagramLink:
             self.on_traffic(relay, arrivals)
         now_s, heard = self._clock.uptime_s(), []
         for arrival in arrivals:
-            if (site_id := self.routes.take(now_s, relay, arrival)) and arrival.payload:
-                try:
-                    message = decode(arrival.payload, cast(type[TickFromFarm], TickFromFarm))
-                except Malformed:
-                    continue
+            if not (site_id := self.routes.take(now_s, relay, arrival)):
+                continue
+            if not arrival.payload:
+                self._untimed.add(site_id)
+                continue
+            self._untimed.discard(site_id)
+            with contextlib.suppress(Malformed):
+                message = decode(arrival.payload, cast(type[TickFromFarm], TickFromFarm))
                 heard.append((site_id, message, arrival.age_s + arrival.waited_s))
         self._flush()
         return heard
@@ -98,11 +103,15 @@ class DatagramLink:
         now_s = self._clock.uptime_s()
         return [self.routes.reaches(now_s, site_id) for site_id in site_ids]
 
-    def send(self, site_ids: Iterable[str], message: TickToFarm) -> list[str]:
-        """Send a message in reply to these farms' last datagrams. Returns the farms that have no route."""
-        unreached = self.routes.send(self._clock.uptime_s(), site_ids, encode(message))
+    def send(self, site_ids: list[str], message: TickToFarm) -> list[str]:
+        """Send a message in reply to these farms' last datagrams. Returns the farms that it did not go to.
+
+        Those have no route, or no timer. Nothing would ask again for a first timing that was lost.
+        """
+        timed = (site_id for site_id in site_ids if site_id not in self._untimed)
+        unreached = self.routes.send(self._clock.uptime_s(), timed, encode(message))
         self._flush()
-        return unreached
+        return unreached + [site_id for site_id in site_ids if site_id in self._untimed]
 
     def signal(self, signals: list[tuple[list[str], Signal]]) -> list[tuple[list[str], Signal]]:
         """As `send`, for all the signals of one decision. Every other farm is told that there is none."""
