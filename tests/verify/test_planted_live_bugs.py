@@ -48,7 +48,7 @@ def provocation(file: str, before: str, line: str) -> Bug:
 # From half past, the owner only repeats its last signal.
 REPLAYING = provocation(
     "replica/owner/signal_sender.py",
-    "framed = frame(self.last)",
+    "signals.append((list(compress(",
     "self.last = self._old = self._old if now_s % 3600 > 1800 else self.last",
 )
 # A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.

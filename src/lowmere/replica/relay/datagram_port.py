@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from lowmere.core.protocol.datagrams.messages import Arrival, Arrivals, FarmNames, Replies, Sealed
-from lowmere.core.protocol.datagrams.relay import ReplyBook
+from lowmere.core.protocol.datagrams.relay import KEPT_S, ReplyBook
 from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, NONCE_BYTES, farm_key, farm_name, key_as_text
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.batches import Link
@@ -19,7 +19,6 @@ from lowmere.runtime.pki.authority import load_key
 log = logging.getLogger(__name__)
 
 BIND_AGAIN_S = 10.0
-SWEEP_S = 60.0  # in which each feeder's idle farms are looked for
 ARRIVAL_BYTES = 120  # on a link, roughly
 
 
@@ -114,8 +113,8 @@ class DatagramPort:
         while True:
             feeder_ids = self._book.feeder_ids()
             for feeder_id in feeder_ids or [""]:
-                await asyncio.sleep(SWEEP_S / max(len(feeder_ids), 1))
-                self._book.forget_idle(self._uptime_s(), feeder_id)
+                await asyncio.sleep(KEPT_S / max(len(feeder_ids), 1))
+                self._book.forget_idle(feeder_id)
 
 
 def _send(sender: udp.Source | PeerSocket, data: bytes) -> None:

@@ -79,6 +79,7 @@ class _Boot(Generic[Sender]):
 @dataclass(slots=True)
 class _Farm(Generic[Sender]):
     sealer: Sealer
+    is_idle: bool = False
     boots: dict[bytes, _Boot[Sender]] = field(default_factory=dict)
 
     def boot(self, now_s: float, boot: bytes) -> _Boot[Sender] | None:
@@ -133,6 +134,7 @@ class ReplyBook(Generic[Sender]):
         self._farms[feeder_id][name] = farm
         if not (run := farm.boot(now_s, boot)) or not run.admits(now_s, counter):
             return None
+        farm.is_idle = False
         receipt, kind, waited = REQUEST.unpack_from(contents)
         if kind == Kind.ASKS_FOR_LIST:
             return self._reply(farm, header, self.list_number, b"")
@@ -179,12 +181,13 @@ class ReplyBook(Generic[Sender]):
         """The feeders that have been registered."""
         return list(self._names)
 
-    def forget_idle(self, now_s: float, feeder_id: str) -> None:
-        """Drop the farms of a feeder that have sent nothing here for KEPT_S."""
+    def forget_idle(self, feeder_id: str) -> None:
+        """Drop a feeder's farms that have sent nothing since the last call. Leave KEPT_S between calls."""
         farms = self._farms.get(feeder_id, {})
         for name, farm in list(farms.items()):
-            if all(now_s > run.counted_from_s + TICK_S + KEPT_S for run in farm.boots.values()):
+            if farm.is_idle:
                 del farms[name]
+            farm.is_idle = True
 
     def _reply(self, farm: _Farm[Sender], header: bytes, stamp: int, payload: bytes) -> bytes:
         self._nonce = (self._nonce + 1) % _NONCES
