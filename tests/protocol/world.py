@@ -19,12 +19,12 @@ from lowmere.core.protocol.messages import (
     to_farm,
 )
 from lowmere.core.protocol.owner.publisher import signed_alone
-from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.settings import Prices, Settings, Timings, outlook_at
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.lab.study.relayed_round import RelayedRound
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
@@ -71,7 +71,7 @@ class World:
         """A new owner, which knows only what is stored."""
         since = self.evidence[-1].round if self.evidence else 0
         entries = [entry for entry in self.entries if entry.round >= since]
-        self.owner = RoundMachine(
+        self.owner = RelayedRound(
             self.now, self.terms, self.replica, self.head, entries, first_round, gap_end
         )
         for identity in self.identities.values():

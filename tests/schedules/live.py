@@ -248,7 +248,6 @@ class LiveSchedule(Schedule):
         self._silent_until_s = dict.fromkeys(METERS, 0.0)
         self.feeder = replace(workload.FEEDER, cap_kw=CAP_KW, metered=seed % 3 == 0)
         self.is_upgraded = seed % 7 != 6  # If not, the live sum is polled.
-        self.relays.are_used |= not self.is_upgraded
         self.hostile = (self.rng.choice(list(workload.SITES)),) if seed % 2 else ()
         self._rosters: list[frozenset[str]] = []
         round_s = self.settings.round_s

@@ -19,15 +19,15 @@ RELAY_CHANCES = {"relay dies": 0.03, "relay's message repeated": 0.3, "relay's m
 
 
 class Relays:
-    """Gives each connection one of its owner's three relays. In three seeds of five, there are none."""
+    """Gives each connection one of its owner's three relays; in three seeds of five, one that never fails."""
 
     def __init__(self, schedule: "Schedule", seed: int) -> None:
-        self.schedule, self.are_used, self._numbers = schedule, seed % 5 in (2, 4), itertools.count()
+        self.schedule, self._are_used, self._numbers = schedule, seed % 5 in (2, 4), itertools.count()
         self._faults = Faults(random.Random(seed), 0.0, (), RELAY_CHANCES)
         self._running: dict[tuple[int, int], Relay] = {}  # by fence and replica
 
     def choose(self, ownership: "Ownership") -> "Relay | None":
-        if not self.are_used:
+        if not self._are_used:
             return None
         place = ownership.fence, self._faults.rng.randrange(3)
         if place not in self._running or not self._running[place].alive:

@@ -22,6 +22,7 @@ from lowmere.core.protocol.messages import (
     ToFarm,
     Welcome,
 )
+from lowmere.core.protocol.relay.messages import Held
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.cluster.faulty_datagrams import LossyLine, RecentRequests
 from lowmere.lab.fleet.faults import SiteFaults
@@ -44,7 +45,7 @@ class _Session:
 
 
 class _Counted:
-    """A real connection. Pings that the relay answers, and its answers, count for no session."""
+    """A real connection. What the relay holds or answers itself, and those answers, count for no session."""
 
     def __init__(self, address: str, connection: Connection) -> None:
         self.address, self._connection, self.session = address, connection, _Session(address)
@@ -52,7 +53,7 @@ class _Counted:
         self.datagrams: deque[Sealed] = deque()  # likewise
 
     async def send(self, message: FromFarm) -> None:
-        is_for_relay = isinstance(message, Ping) and message.uptime_s is None
+        is_for_relay = isinstance(message, Held) or (isinstance(message, Ping) and message.uptime_s is None)
         self.session.sent = 0 if isinstance(message, Hello) else self.session.sent + (not is_for_relay)
         await self._connection.send(message)
 

@@ -85,20 +85,18 @@ class PacedProcess:
                 self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):
                 await self._counts.catch_up(message.sent, message.wait_s)
-                await self._await_relays(message.wait_s)
+                await self._await_store(message.wait_s)
                 self.clock.wake_sleepers()
                 await let_tasks_run()
-                await self._await_relays(message.wait_s)
+                await self._await_store(message.wait_s)
                 sent = await self._counts.newly_sent()
                 self._runner.send(control.Owned(self._owned(), sent, self.clock.next_timer_s()))
 
-    async def _await_relays(self, wait_s: float) -> None:
-        if self.worker:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(wait_s):
-                    await self.worker.relays.until_answered()
-                    while any(owner.live_sum.is_storing for owner in self.owners()):
-                        await asyncio.sleep(STORE_LOOK_S)
+    async def _await_store(self, wait_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                while any(owner.live_sum.is_storing for owner in self.owners()):
+                    await asyncio.sleep(STORE_LOOK_S)
 
     def owners(self) -> list[Owner]:
         """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""

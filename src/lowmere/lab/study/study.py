@@ -18,7 +18,6 @@ from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.publisher import signed_alone
-from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided
 from lowmere.core.protocol.replica_list import Credentials
@@ -41,6 +40,7 @@ from lowmere.lab.run.summary import Summary, summarise
 from lowmere.lab.study.checked_parts import checked_rule
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
 from lowmere.lab.study.live_feeder import LiveFeeder
+from lowmere.lab.study.relayed_round import RelayedRound
 from lowmere.learning.interface import Model
 from lowmere.learning.rules import Rule, is_built_in, rule_named
 from lowmere.runtime.clock import INTERVAL_S
@@ -97,7 +97,7 @@ class Study:
         for live in self.live.values():
             live.is_steered = options.check
         self._owners = {
-            feeder_id: RoundMachine(
+            feeder_id: RelayedRound(
                 self._now, each, self._own, None, (), measure=self.live[feeder_id].controller.measured
             )
             for feeder_id, each in terms.items()

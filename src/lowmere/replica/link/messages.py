@@ -89,13 +89,14 @@ class Forward(Message, frozen=True):
 
 
 class ForOwner(Message, frozen=True):
-    """What the relay has to say about those shares. By its counts, a simulation knows what is on its way."""
+    """What the relay has to say about those shares."""
 
     feeder_id: str
     fence: int
     messages: list[FromRelay]
-    sessions: list[int]  # one for each message of a farm that this stands for
-    answered: int  # how many `ForRelay` it stands for
+    # Nothing reads these, but a worker of the last release can't decode the message without them.
+    unused: tuple[int, ...] = ()
+    also_unused: int = 0
 
 
 class Detach(Message, frozen=True):

@@ -31,7 +31,6 @@ from lowmere.core.protocol.meter_messages import Compare
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig
-from lowmere.core.protocol.relay.machine import LOCAL
 from lowmere.core.protocol.relay.messages import FromRelay, LiveFromRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -214,11 +213,11 @@ class Owner:
         self,
         connection: Peer,
         card: SignedMaskKey,
-        ready: Ready | None = None,
-        relay: ShareHolder | None = None,
+        ready: Ready | None,
+        relay: ShareHolder,
         keeper_nonce: bytes = b"",
     ) -> None:
-        """Take in an admitted farm, and bring it up to date. With no `relay`, its shares come here."""
+        """Take in an admitted farm, and bring it up to date."""
         if not (machine := self.machine):
             return
         if earlier := self.connections.get(card.site_id):
@@ -226,11 +225,10 @@ class Owner:
             earlier.close()
         self.connections[card.site_id], self._cards[card.site_id] = connection, card
         self.unheard.discard(card.site_id)
-        if relay:
-            self._relays[relay.name] = relay
-        machine.joined(self._now(), card, holder := relay.name if relay else LOCAL, keeper_nonce)
+        self._relays[relay.name] = relay
+        machine.joined(self._now(), card, relay.name, keeper_nonce)
         self._flush(machine)
-        self.live_sum.joined(card, ready, holder)
+        self.live_sum.joined(card, ready, relay.name)
 
     def received(self, connection: Peer, message: FromFarm | Rejected) -> None:
         """Take a farm's message, or the rejection that it has earned by sending none that can be read."""

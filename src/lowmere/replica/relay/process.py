@@ -252,7 +252,7 @@ class Relay:
         if isinstance(message, Sealed):
             self.datagrams.take(message.data, farm.socket)
         elif farm.sums and isinstance(message, Held):
-            farm.sums.from_farm(farm.session, farm.socket.site_id, message)
+            farm.sums.from_farm(farm.socket.site_id, message)
         elif farm.worker:
             farm.worker.link.send(wire.Forward(farm.session, data), _size(data))
         elif isinstance(message, Hello) and isinstance(data, bytes):

@@ -17,27 +17,22 @@ class RelaySums:
     def __init__(self, link: Link, feeder_id: str, fence: int, asked: AskedTick) -> None:
         self._link, self._feeder_id, self._fence = link, feeder_id, fence
         self._machine = RelayMachine(asked)
-        self._sessions: list[int] = []  # of the farms' messages that the owner has yet to hear of
-        self._answered = 0
+        self._held = 0  # farms' messages that the owner has yet to hear of
 
-    def from_farm(self, session: int, site_id: str, message: Held) -> None:
+    def from_farm(self, site_id: str, message: Held) -> None:
         """Take the message of a farm that the owner has admitted."""
         self._machine.from_farm(site_id, message)
-        if not self._sessions:
+        if not self._held:
             asyncio.get_running_loop().call_soon(self.flush)
-        self._sessions.append(session)
+        self._held += 1
 
     def from_owner(self, message: ToRelay) -> None:
         """Take the owner's message, and answer at once."""
         self._machine.from_owner(message)
-        self._answered += 1
         self.flush()
 
     def flush(self) -> None:
         """Send the owner all that it has yet to hear."""
-        if self._sessions or self._answered:
-            batch = ForOwner(
-                self._feeder_id, self._fence, self._machine.outbox(), self._sessions, self._answered
-            )
-            self._sessions, self._answered = [], 0
-            self._link.send(batch, BYTES_PER_FARM * len(batch.sessions))
+        held, self._held = self._held, 0
+        if messages := self._machine.outbox():
+            self._link.send(ForOwner(self._feeder_id, self._fence, messages), BYTES_PER_FARM * held)

@@ -61,7 +61,6 @@ class _LinkedRelay:
     sessions: dict[int, RelayedSession] = field(default_factory=dict)
     silent: frozenset[int] = frozenset()  # sessions
     lost: frozenset[WorkerId] = frozenset()
-    unanswered: int = 0  # of our `ForRelay`
     offers_datagrams: bool = False
 
 
@@ -83,7 +82,7 @@ class RelayLinks:
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
         self._owner_of, self._numbers = owner_of, itertools.count()
-        self._has_news, self._has_answer = asyncio.Event(), asyncio.Event()
+        self._has_news = asyncio.Event()
         self._relays: list[_LinkedRelay] = []
         self._beginning: set[asyncio.Task[None]] = set()
 
@@ -116,12 +115,6 @@ class RelayLinks:
     def lost_by_relay(self) -> list[tuple[str, frozenset[WorkerId]]]:
         """For each linked relay: its replica, and the workers that it has lost."""
         return [(relay.replica, relay.lost) for relay in self._relays]
-
-    async def until_answered(self) -> None:
-        """Return once no owner's question is on its way to a relay, or back. A simulation waits for that."""
-        while any(relay.unanswered for relay in self._relays):
-            self._has_answer.clear()
-            await self._has_answer.wait()
 
     async def run(self) -> None:
         """Keep the links, until cancelled."""
@@ -173,7 +166,6 @@ class RelayLinks:
                 session.end()
             for owner in filter(None, map(self._owner_of, self._claims.fences)):
                 owner.relay_lost(relay.name)
-            self._has_answer.set()
 
     def _introduce(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
         for owner in filter(None, map(self._owner_of, feeder_ids)):
@@ -209,14 +201,9 @@ class RelayLinks:
 
     def _ask(self, relay: _LinkedRelay, feeder_id: str, fence: int, message: ToRelay) -> None:
         if self._claims.fences.get(feeder_id) == fence:
-            relay.unanswered += 1
             relay.link.send(wire.ForRelay(feeder_id, fence, message))
 
     def _take_sums(self, relay: _LinkedRelay, batch: wire.ForOwner) -> None:
-        relay.unanswered -= batch.answered
-        self._has_answer.set()
-        for session in filter(None, map(relay.sessions.get, batch.sessions)):
-            session.count_held()
         if self._is_outdated(batch) or not (owner := self._owner_of(batch.feeder_id)):
             return
         for message in batch.messages:

@@ -120,7 +120,7 @@ class RelayedSession:
             self._listener.set_silent(self, is_silent)
 
     def count_held(self) -> None:
-        """Note a message that stayed at the relay."""
+        """Note a message of the farm's that came by another way."""
         self.received += 1
         self.on_received()
 

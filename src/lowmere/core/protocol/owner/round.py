@@ -54,7 +54,6 @@ from lowmere.core.protocol.records import (
     RoundLog,
     Sealed,
 )
-from lowmere.core.protocol.relay.machine import LOCAL
 from lowmere.core.protocol.relay.messages import FromRelay, HeldShares, PartialSum, ToRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -206,7 +205,7 @@ class RoundMachine:
         """What is stored of the last two rounds, oldest first."""
         return [log for log in (self._last, self._log) if log]
 
-    def joined(self, now: float, card: SignedMaskKey, relay: str = LOCAL, keeper_nonce: bytes = b"") -> None:
+    def joined(self, now: float, card: SignedMaskKey, relay: str, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected, and bring it up to date, wherever the round has got to.
 
         One that was listed since the round began hears only prices and caps, until a round has it.
@@ -227,11 +226,10 @@ class RoundMachine:
 
     def received(self, now: float, site_id: str, message: RoundFromFarm) -> None:
         """Take a farm's message, or answer it with `Rejected`."""
-        if isinstance(message, MaskedShare):
-            self._attempts.relays.local.from_farm(site_id, message)
-            self._hear_local_relay(now)
-        elif not self._is_heard(now, site_id, message.round):
+        if not self._is_heard(now, site_id, message.round):
             return
+        if isinstance(message, MaskedShare):  # Its relay holds any that it sends once it has been admitted.
+            self._answer(site_id, message, "stale")
         elif isinstance(message, Update):
             self._answer(site_id, message, self._take_update(now, site_id, message))
         elif isinstance(message, NewerVersion):
@@ -251,10 +249,6 @@ class RoundMachine:
     def relay_lost(self, now: float, relay: str) -> None:
         """Note that a relay is gone, with the shares that it held."""
         self._attempts.relay_lost(relay)
-
-    def _hear_local_relay(self, now: float) -> None:
-        for message in self._attempts.relays.local.outbox():
-            self.from_relay(now, LOCAL, message)
 
     def _is_heard(self, now: float, site_id: str, round: int) -> bool:
         if site_id not in self.config.site_ids:  # taken off the roster since it connected
@@ -361,7 +355,6 @@ class RoundMachine:
                 self._report_check()
                 self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
         self._attempts.stored(now, log, entry)
-        self._hear_local_relay(now)
 
     def relay_outbox(self) -> list[tuple[str, ToRelay]]:
         """Takes the messages for relays, each with its relay. Send them before those of `outbox`."""

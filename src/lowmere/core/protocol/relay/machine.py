@@ -21,8 +21,6 @@ from lowmere.core.protocol.summing import sum_context
 from lowmere.core.secagg.field import WORD
 from lowmere.core.secagg.masked_sum import MaskedSum, Share
 
-LOCAL = ""  # the name of the relay inside an owner, for the farms whose messages reach it whole
-
 
 class RelayMachine:
     """Holds the shares of the farms that are connected to one relay, for one owner. It stores nothing."""
@@ -84,18 +82,15 @@ def _added(held: MaskedSum, asked: AddShares) -> PartialSum:
 
 
 class Relays:
-    """An owner's messages for relays. LOCAL is here, and answers at once."""
+    """An owner's messages for relays."""
 
     def __init__(self) -> None:
-        self.local = RelayMachine()
-        self.names = {LOCAL: None}  # of those that a farm has come through, and that are not lost
+        self.names: dict[str, None] = {}  # of those that a farm has come through, and that are not lost
         self._sends: list[tuple[str, ToRelay]] = []
 
     def send(self, relay: str, message: ToRelay) -> None:
         """Queue a message for one relay."""
-        if relay == LOCAL:
-            self.local.from_owner(message)
-        elif relay in self.names:
+        if relay in self.names:
             self._sends.append((relay, message))
 
     def broadcast(self, message: ToRelay) -> None:
