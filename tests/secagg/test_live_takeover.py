@@ -21,6 +21,7 @@ from lowmere.core.protocol.live_sum.messages import (
     TickReport,
     TickTiming,
 )
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, Ranges
@@ -173,14 +174,18 @@ def test_a_record_of_other_replicas_another_roster_or_another_quantity_is_not_us
     assert feeder.epochs[0].tagger.key == feeder.record.epochs[0].key != stolen.key
 
 
-@pytest.mark.parametrize("relays", [RELAYS, RELAYS[1:], RELAYS[:1]])
-def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(relays):
+@pytest.mark.parametrize(
+    ("relays", "restarted"),
+    [(RELAYS, ""), (RELAYS[1:], ""), (RELAYS[:1], ""), (RELAYS, "a"), (RELAYS, "abc")],
+)
+def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(relays, restarted):
     feeder = running(ticks=3.9)
     feeder.datagram_delays_s = lambda farm, message: [] if type(message) is EntryAnswer else [0.0]
     feeder.run(0.2)
     feeder.datagram_delays_s = lambda farm, message: [0.0]
     asked = logged(feeder, EntryPiece)[-1].tick
     del feeder.last_relayed[feeder.others()[0].site_id]
+    feeder.asked.update({relay: AskedTick() for relay in restarted})
     feeder.link_delays_s = lambda relay: [2.0] * (len(relays) > 1)  # A lone relay never answers.
     take_over(feeder, 0.5, relays=relays)
     assert [each.tick for each in feeder.run(2)] == [asked + 1, asked + 2]

@@ -26,6 +26,11 @@ def signals_s(world: World) -> dict[str, list[float]]:
     return heard
 
 
+def stocks_between(world: World, first_s: float, last_s: float) -> int:
+    said = (each for at_s, each in world.history if first_s <= at_s <= last_s and isinstance(each, FarmSaid))
+    return sum(isinstance(each.message, PadStock) for each in said)
+
+
 @pytest.mark.parametrize(("kind", "detail"), [("pause", ""), ("power_cut", "same")])
 def test_the_loss_of_the_owners_replica_just_before_a_tick_deals_nothing_and_lapses_no_grant(kind, detail):
     async def visit(world: World) -> None:
@@ -37,7 +42,7 @@ def test_the_loss_of_the_owners_replica_just_before_a_tick_deals_nothing_and_lap
         await world.faults.play(fault)
         await asyncio.sleep(lost_s + 50 - world.loop.time())
         events = [(at_s, event) for at_s, event in world.history if lost_s <= at_s <= lost_s + 50]
-        assert not any(isinstance(each, FarmSaid) and type(each.message) is PadStock for _, each in events)
+        assert not stocks_between(world, lost_s, lost_s + 50)
         (took_s,) = (at_s for at_s, event in events if isinstance(event, TookOver))
         for times_s in signals_s(world).values():
             assert min(at_s for at_s in times_s if at_s > took_s) < max(took_s, lost_s + 4) + 1.5
@@ -45,3 +50,22 @@ def test_the_loss_of_the_owners_replica_just_before_a_tick_deals_nothing_and_lap
             assert max(gaps_s) < LIFE_S
 
     run(visit, round_s=3600)
+
+
+@pytest.mark.parametrize("error_s", [-100, 100])
+def test_ticks_go_on_when_the_owners_clock_is_set_and_when_a_replica_with_another_time_takes_over(error_s):
+    async def visit(world: World) -> None:
+        await asyncio.sleep(100)
+        set_s = world.loop.time()
+        world.machines[world.owner].clock_error_s += error_s
+        await asyncio.sleep(45)
+        world.machines[world.owner].clock_error_s -= error_s
+        await asyncio.sleep(25)
+        (owner := world.machines[world.owner]).clock_error_s += error_s
+        await world.faults.play(Fault(0, "power_cut", "owner", "same", 45))
+        owner.clock_error_s -= error_s
+        assert not stocks_between(world, set_s, world.loop.time())
+        for times_s in signals_s(world).values():
+            assert max(b - a for a, b in pairwise([*times_s, world.loop.time()]) if b > set_s) < LIFE_S
+
+    run(visit, round_s=3600, beat_s=1)

@@ -57,11 +57,13 @@ class EpochObservations:
     answers: defaultdict[Entry, dict[str, tuple[int, ...]]] = field(
         default_factory=lambda: defaultdict(dict)
     )  # by keeper
+    shared_ticks: set[int] = field(default_factory=set)  # whose reports were for another epoch too
 
     def add(self, other: "EpochObservations") -> None:
         """Adds what other farms saw of the epoch."""
         self.stocks |= other.stocks
         self.claims |= other.claims
+        self.shared_ticks |= other.shared_ticks
         for entry, answers in other.answers.items():
             self.answers[entry] |= answers
 
@@ -145,6 +147,9 @@ class LiveReports:
             ) < PADS:
                 is_known = zlib.crc32(share.words) == stock.slots[slot]
                 self._expect(Invariant.PAD_ONCE, is_known, "tick {} shows words of no stock", report.tick)
+        for name, _ in named if is_honest and len(named) > 1 else ():
+            if stock := self._stocks.get(name):
+                self._epochs[stock.terms].shared_ticks.add(report.tick)
         return [(name, share.cipher) for name, share in named]
 
     def _sent_stock(self, deal: DealPads | Deal, stock: PadStock | Stock, is_honest: bool) -> None:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 import numpy as np
 
@@ -26,6 +26,17 @@ NOISE_SAMPLES = 60  # from which a deviation is judged
 NOISE_TAIL = 4.0  # deviations of the whole noise, which no group's part exceeds
 
 Expect = Callable[[Invariant, object, int, str], None]  # the claim, whether it holds, the tick, an example
+
+
+def judge_ticks(epochs: Iterable[EpochObservations], expect: Expect) -> None:
+    """Judges that keepers were asked about each tick once, by any owner, in all the epochs of its reports."""
+    asked = Counter(
+        (entry.tick, None if entry.tick in told.shared_ticks else number)
+        for number, told in enumerate(epochs)
+        for entry in told.answers
+    )
+    for (tick, _), count in asked.items():
+        expect(Invariant.TICK_ONCE, count == 1, tick, f"keepers answered for {count} sets of reports")
 
 
 class EpochSums:
@@ -67,10 +78,6 @@ class EpochSums:
         if self._has_two_meters:
             is_of_batteries = self._terms.quantity == Quantity.BATTERY
             self._expect(Invariant.NO_DRAWS, is_of_batteries, self._terms.first_tick, "it adds up draws")
-        for tick, count in Counter(entry.tick for entry in self._told.answers).items():
-            self._expect(
-                Invariant.TICK_ONCE, count == 1, tick, f"keepers answered for {count} sets of reports"
-            )
         noises_kw = [
             kw for entry, answers in self._told.answers.items() for kw in self._judge(entry, answers)
         ]

@@ -288,7 +288,9 @@ class OwnerLiveSum:
         self._presence.give_up_departed()
         if not self.deals.epochs or self._clock.tick <= self._asked.last:
             self._wait.end()
-        elif not (self._asked.is_free(self._clock) and self.may_ask()):
+        elif not self.may_ask() or (
+            self.deals.epochs[0].is_inherited and not self._asked.is_known(self._clock)
+        ):
             self._wait.due_s = now_s + RETRY_S
         elif self.deals.ask(min(self._clock.began_s, now_s)):
             self._asked.asking(self._clock.tick)

@@ -37,14 +37,14 @@ class AskedTicks:
         self._relays.pop(relay, None)
 
     def answered(self, relay: str, answer: LastAsked) -> None:
-        """Take a relay's answer."""
-        self._answered.add(relay.partition("/")[0])
+        """Take a relay's answer. One that has seen no tick may have just restarted, and so knows nothing."""
+        if answer.tick:
+            self._answered.add(relay.partition("/")[0])
         self.last = max(self.last, answer.tick)
 
-    def is_free(self, clock: TickClock) -> bool:
-        """Whether no owner has asked about this tick. None can have, if it began after their leases."""
-        is_known = len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
-        return is_known and clock.tick > self.last
+    def is_known(self, clock: TickClock) -> bool:
+        """Whether `last` covers this tick. No earlier owner can ask about one that began after its lease."""
+        return len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
 
     def asking(self, tick: int) -> None:
         """Tell every relay."""
