@@ -129,9 +129,9 @@ class LiveChecker(Checker):
         def expect(claim: Invariant, holds: object, tick: int, example: str) -> None:
             self._expect(claim, holds, "tick {}: {}", tick, example)
 
-        judge_ticks(self._epochs.values(), expect)
         for terms, told in self._epochs.items():
             EpochSums(terms, told, self._feeder_in(told), (), expect).judge()
+        judge_ticks(self._epochs.values(), expect)
 
     def _ended(self, versions: dict[int, str]) -> None:
         self._judge_live_sums()
