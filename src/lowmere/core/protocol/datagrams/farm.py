@@ -147,7 +147,7 @@ class FarmDatagrams:
         if not is_usable or request.sent_s - owners_s > (best.echo_s or 0.0) - best.uptime_s:
             self._pong = Pong(request.sent_s, signal.fence, owners_s)
         if last and last.fence == signal.fence and signal.issued <= last.issued:
-            return ()
+            return self._pong, signal  # It answers nothing, and the farm's receiver knows it for a repeat.
         self._signal, self._signalled_s = signal, now_s
         self.retries.answered(now_s, request.path, is_signal=True, is_current=self._is_report_heard)
         request.signals += 1
