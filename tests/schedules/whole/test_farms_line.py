@@ -11,10 +11,11 @@ from tests.schedules.whole.visits import run, until
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
-MONTH_S, SETTLE_S = 31 * 86400, 40
+MONTH_S, SETTLE_S = 31 * 86400, 100  # By then it has every replica's key.
 HEADERS = 2 * 52  # bytes of IPv4 and TCP for each write: its own packet's, and its acknowledgement's
 UDP_HEADERS = 28
-TICKS_MB = 150  # of the 200 that a farm may use in a month. Rounds and deals need the rest.
+# Of the 200 that a farm may use in a month, for an ordinary farm and a keeper. Rounds and deals need more.
+TICKS_MB, KEEPERS_MB = 95, 150
 
 
 @pytest.mark.parametrize("kind", ["no meter", "two meters"])
@@ -36,9 +37,9 @@ def test_between_rounds_a_sound_farm_is_not_pinged_and_keeps_to_its_data_allowan
         await asyncio.sleep(200)
         farms = [world.machines[farm] for farm in world.farms]
         lines = [[size for ends, size in sent + datagrams if farm in ends] for farm in farms]
-        ordinary = min(lines, key=sum)  # A keeper also answers for each tick's total.
-        assert sum(ordinary) * MONTH_S / 200 < TICKS_MB * 1e6
-        assert {round(len(line) / 20) for line in lines} == {3, 5}, "packets in each tick, both ways"
+        month_mb = [sum(line) * MONTH_S / 200e6 for line in lines]
+        assert min(month_mb) < TICKS_MB and max(month_mb) < KEEPERS_MB
+        assert {round(len(line) / 20) for line in lines} == {2, 4}, "packets in each tick, both ways"
 
     run(visit, kind=kind, round_s=3600)
 

@@ -22,6 +22,7 @@ SAME_TICK_S = 0.8 * TICK_S  # Replies go by every route that a farm used so long
 # from the live sum. Otherwise both could use a grant that was counted once.
 OTHER_BOOT_S = (LATE_TICKS + 2) * TICK_S
 IDLE_AFTER_S = PERIOD_S + 1  # with no signal for any farm, after which each request is answered at once
+CROSSING_S = 0.5  # A request that lacks a signal so soon after it may only have crossed it on the way.
 OVERDUE_S = TICK_S + 0.25  # since a farm's last datagram
 
 
@@ -105,7 +106,11 @@ class FarmRoutes:
         if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > arrival.header):
             route = farm.routes[way] = _Route(arrival.header, math.ceil(now_s * STEPS_PER_S), heard_s)
             last = farm.signalled
-            if last and last.receipt != arrival.receipt and now_s < last.at_s + PERIOD_S:
+            if (
+                last
+                and last.receipt != arrival.receipt
+                and bool(known) * CROSSING_S <= now_s - last.at_s < PERIOD_S
+            ):
                 self._reply(relay, route, last.payload, is_signal=True)
             elif is_new or now_s > self._signalled_s + IDLE_AFTER_S:
                 self._reply(relay, route, b"", is_signal=False)

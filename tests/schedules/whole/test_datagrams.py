@@ -1,0 +1,73 @@
+"""Ticks need no connection and no one replica, by UDP or without it (P8)."""
+
+import asyncio
+import contextlib
+import math
+
+import pytest
+
+from tests.schedules.whole.scenario import REPLICAS, Fault
+from tests.schedules.whole.visits import run, until, watch
+from tests.schedules.whole.world import World
+
+pytestmark = pytest.mark.slow
+
+
+def unsignalled(world: World) -> list[str]:
+    def has_signal(site_id: str) -> bool:
+        uptime_s = world.loop.time() + world.machines[site_id].uptime_ahead_s
+        return bool(world.farms[site_id].round_client.machine.battery.fresh_signal(uptime_s))
+
+    return [site_id for site_id in world.farms if not has_signal(site_id)]
+
+
+async def until_all_have_every_key(world: World) -> None:
+    keys = [farm.round_client.ticks.keys for farm in world.farms.values()]
+    await until(lambda: all(len(each.by_address) == len(REPLICAS) for each in keys), 120)
+
+
+@pytest.mark.parametrize("kind", ["no meter", "two meters"])
+@pytest.mark.parametrize("has_udp", [True, False], ids=["udp", "udp is dropped"])
+def test_no_grant_lapses_when_the_owners_replica_stands_still(kind, has_udp):
+    async def visit(world: World) -> None:
+        await until_all_have_every_key(world)
+        for into_tick_s in 0, 3, 6:
+            await asyncio.sleep(into_tick_s)
+            async with contextlib.asynccontextmanager(world.faults.pause)(world.machines[world.owner], ""):
+                assert not any(await watch(lambda: unsignalled(world), 40))
+            assert not any(await watch(lambda: unsignalled(world), 20))
+
+    faults = [] if has_udp else [Fault(0, "block_udp", "replicas", "", math.inf)]
+    run(visit, *faults, kind=kind, round_s=3600, beat_s=0.5)
+
+
+def test_signals_go_on_through_a_takeover_while_no_farm_can_connect(monkeypatch):
+    async def visit(world: World) -> None:
+        await until_all_have_every_key(world)
+        with monkeypatch.context() as patched:
+            patched.setattr("lowmere.client.dials.Dials.start", lambda *_: False)
+            for site_id, farm in world.farms.items():
+                world.machines[site_id].processes["farm"].context.run(farm.round_client.link.hang_up)
+            await world.faults.play(Fault(5, "power_cut", "owner", "same", math.inf))
+            assert not any(await watch(lambda: unsignalled(world), 60))
+            assert not any(farm.round_client.link.owner for farm in world.farms.values())
+
+    run(visit, round_s=3600, beat_s=0.5)
+
+
+def test_in_a_large_cluster_farms_greet_a_new_owner_in_turn_and_all_are_in_the_next_round(monkeypatch):
+    monkeypatch.setattr("lowmere.replica.ownership.placement.REDIAL_S_PER_FARM", 12.0)
+
+    async def visit(world: World) -> None:
+        def welcomed() -> int:
+            return sum(bool(farm.round_client.link.owner) for farm in world.farms.values())
+
+        await until_all_have_every_key(world)
+        await world.faults.play(Fault(0, "power_cut", "owner", "same", math.inf))
+        assert not any(await watch(lambda: unsignalled(world), 35))
+        assert welcomed() < len(world.farms) - 2
+        assert not any(await watch(lambda: unsignalled(world), 110))
+        assert welcomed() == len(world.farms)
+        await world.until_well()
+
+    run(visit, round_s=300, beat_s=0.5)
