@@ -47,6 +47,21 @@ async def test_changes_are_refused_just_while_most_farms_dispute_the_clock(scene
             await check(scene)
 
 
+async def test_one_feeders_dispute_counts_though_many_others_have_no_farm_to_ask(scene):
+    scene.tasks[-1].cancel()
+    for keys in (layout.FeederKeys(f"a{number}") for number in range(20)):
+        scene.store.put(keys.tip, scene.store.items[KEYS.tip].value)
+        scene.store.put(keys.progress, encode(FeederProgress(None, 0, 0, {})))
+        scene.store.put(keys.clock, encode(ClockNote(None)))
+    await check(scene)
+    owner = await guarded_owner(scene, ROSTER.feeder_id)
+    for site_id in FARMS:
+        owner.clock_check.heard(site_id, time.time() - 2700)
+    await ProgressRecorder(scene.store, owner).record()
+    with pytest.raises(WrongClock, match="most farms"):
+        await check(scene)
+
+
 @pytest.mark.parametrize(("heard", "is_refused"), [(2, False), (3, True), (7, True)])
 async def test_fewer_farms_than_a_round_needs_can_dispute_the_clock(scene, heard, is_refused):
     scene.tasks[-1].cancel()

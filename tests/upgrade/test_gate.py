@@ -7,6 +7,8 @@ import pytest
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.records import Entry, Opened, Record
+from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.ownership.assignment import assign
 from lowmere.replica.ownership.heartbeat import (
     DEAD_AFTER_BEATS,
     EARLIER_FORMAT,
@@ -14,10 +16,11 @@ from lowmere.replica.ownership.heartbeat import (
     HeartbeatSender,
 )
 from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.ownership.plan import Assign
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import under
-from lowmere.store.feeder_log import FeederLog
+from lowmere.store.feeder_log import FeederLog, Fenced
 from lowmere.store.restore import plan
 from lowmere.store.upgrade import is_upgraded, mark_upgraded
 from tests.coordinator.test_worker import SETTINGS
@@ -116,3 +119,22 @@ async def test_a_round_is_opened_in_its_own_format_only_once_every_replica_can_r
     await log.append(opened, SETTINGS)
     assert store.items[keys.entry(opened.round)].value[0] == format and Opened.FORMAT > Record.FORMAT
     assert (await log.load())[1] == [opened]
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+async def test_a_takeover_is_seen_at_once_by_a_lease_and_a_heartbeat_whichever_release_made_it(upgraded):
+    replicas, key, taker = Replicas(), layout.FeederKeys("f").owner, WorkerId("c", 0, "", "old")
+    store, leases = replicas.store, FenceReader(replicas.store)
+    if upgraded:
+        await mark_upgraded(store, list_revision=0)
+    fence = (await assign(store, [Assign("f", 0, WorkerId("a", 0, "", ""))], 1.0))["f"]
+    for _ in range(2):
+        await leases.confirm("f", fence, 1.0)
+        assert (await replicas.beat("a")).fences == {"f": fence}
+    if upgraded:
+        await assign(store, [Assign("f", fence, taker)], 1.0)
+    else:
+        store.put(key, encode(taker))
+    assert (await replicas.beat("a")).owners == {"f": taker}
+    with pytest.raises(Fenced):
+        await leases.confirm("f", fence, 1.0)
