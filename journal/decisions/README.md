@@ -15,6 +15,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
+- 2027-01-10: [A replica's work follows what changed](many-feeders.md)
 - 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
 - 2027-01-10: [One decide() at a farm](one-decide-at-a-farm.md)
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
@@ -22,6 +23,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
+- 2027-01-10: [One key says that every replica is upgraded](the-upgrade-gate.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)
 - 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
 - 2027-01-10: [Timed caps on export and on single sites](timed-caps-in-both-directions.md)
