@@ -6,18 +6,19 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_grant.py`.
 
 **The test, set beforehand.** A grant may pass its award only if that earns 0.01 of the optimum with 1% of farms deaf as well as 8%, and no farm loses over 5% of its saving. An outside prototype with no awards at all failed the second part: room then goes by battery kW, and 15% of dairy farms lost over 5%.
 
-**Design.** Beyond its award a farm takes a quarter of each increment. Cuts are alike for all. So when room is scarce, a farm that is over its award loses it to those under theirs, and spare room is still taken up within a minute or so. A quarter was the first figure tried, and the only one.
+**Design.** Beyond its award a farm takes a quarter of each increment. Cuts are alike for all. So when room is scarce, a farm that is over its award loses it to those under theirs, and spare room is still taken up within a minute or so. A quarter was the first figure tried. A half gained nothing more, on 200 dairy farms or on the businesses.
 
 | one run each, seed 5, on a busy machine | farms deaf | awards bind | beyond them | the farm that lost most |
 |---|---|---|---|---|
 | 60 dairy farms | 8% | 0.901 | 0.938 | none lost |
 | | 1% | 0.930 | 0.947 | 2.0% |
+| 200 dairy farms | 8% | 0.889 | 0.924 | 1.2% |
 | 30 homes | 8% | 0.916 | 0.941 | 0.6% |
 | | 1% | 0.933 | 0.945 | 1.0% |
 | 29 businesses in January | 8% | 0.881 | 0.915 | 0.5% |
 | | 1% | 0.912 | 0.924 | 0.9% |
 
-It passed on all three, and none had a breach.
+It passed, and none had a breach. On 60 farms whose load grows it gained 0.056. Where room is seldom short it gained nothing: on day-ahead prices, and for businesses in summer.
 
 **How a farm knows that two meters steer.** A new field in the signal would break the last release's signatures, and one in the outcome would say only what the roster means to have. But a signal states the age of its reading, and a live sum's is always over 20 s, since it carries late reports. So a younger reading is two meters', from this release or the last. `verify` checks that, and so does `tests/live_loop/test_farms_sum.py`. Meters that are over 20 s late release only the awards.
 

@@ -8,7 +8,7 @@ Each figure is the share of the optimum, from one study on seed 5, on a busy mac
 
 **The loss.** Businesses in summer got 0.843 at 5aab0686, and 0.768 from 1fb86439 on. Between them, [one fix](../fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md) made the guard at least the export of any site that exports more than it imports. That took it from 25% of the cap to 39%, by day and by night. Its reason was that hidden export then paged and drained batteries for nothing. A lift [is now unsure](a-floor-in-the-live-sum-is-unsure.md), and hidden export counts in it only while the sun may shine. So the rule is deleted, which gives **0.836**. By day, an overload within that site's hidden export only stops charging.
 
-The same fix doubled the cost of a floor in the choice of the guard. That stays, as the table says.
+The same fix doubled the cost of a floor in the choice of the guard. That stays, as the table says. In January the businesses got 0.747 at 5aab0686, so it explains half of their loss of 0.019, and I did not find the rest.
 
 | | 30 homes | businesses in January | in summer | the floors, of the cap |
 |---|---|---|---|---|

@@ -79,6 +79,6 @@ def kept_without_meters(tmp_path_factory):
     return savings_kept(tmp_path_factory.mktemp("no-meters"), meter=False)
 
 
-@still_open("absent farms count at their whole peaks")
+@still_open("absent farms count at their worst day, with wide margins")
 def test_with_no_meter_farms_that_still_hear_lose_next_to_nothing(kept_without_meters):
     assert kept_without_meters > 0.97
