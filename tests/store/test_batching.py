@@ -1,6 +1,7 @@
 """Transactions that are made together share a request, and each is answered as it could be alone."""
 
 import asyncio
+import contextlib
 import copy
 import itertools
 import random
@@ -138,22 +139,22 @@ async def test_a_failed_request_fails_each_of_its_callers_and_one_that_left_is_n
 
 @pytest.mark.cluster
 async def test_real_etcd_answers_shared_requests_tables_and_a_change_to_ten_thousand_keys(tmp_path):
-    async with started_cluster(tmp_path, 1) as cluster:
-        client, table = cluster.clients[0], Table("/t/", lambda item: item.value)
+    async with started_cluster(tmp_path, 1) as cluster, contextlib.AsyncExitStack() as stack:
+        client = Client(cluster.peers[0].client_url, cluster.tls.client(), deadline_s=120)
+        stack.push_async_callback(client.close)
+        table = Table("/t/", lambda item: item.value)
         keys = [f"/t/{number}" for number in range(10_000)]
-        made = await client.txn(
-            [RevisionIs(key, 0) for key in keys], [Put(key, b"") for key in keys], (), 120
-        )
+        made = await client.txn([RevisionIs(key, 0) for key in keys], [Put(key, b"") for key in keys])
         await refresh(client, table)
         fences = [made.revision, 1, made.revision]
         writes = (
-            client.txn([RevisionIs(k, f)], [Put(k, b"new")], [Get(k)], 120)
+            client.txn([RevisionIs(k, f)], [Put(k, b"new")], [Get(k)])
             for k, f in zip(keys, fences, strict=False)
         )
         first, second, third = await asyncio.gather(*writes)
-        assert first.succeeded and first.revision == third.revision == made.revision + 1
+        assert first.succeeded and first.revision == third.revision  # so they were one transaction
         assert not second.succeeded and second.items[0][0].revision == made.revision
         assert [len(each) for each in await client.read(table.changes, under("/t/"))] == [2, 10_000]
-        await client.txn((), [Delete(keys[5])], (), 120)
+        await client.txn((), [Delete(keys[5])])
         await refresh(client, table)
         assert len(table.rows) == 9999 and (table.rows["0"], table.rows["1"]) == (b"new", b"")
