@@ -1,4 +1,4 @@
-"""python -m tests.schedules.whole [--first SEED] [--count N] [--jobs N] [--short] [--trace]"""
+"""python -m tests.schedules.whole [--first SEED] [--count N] [--jobs N] [--short] [--timed] [--trace]"""
 
 import argparse
 import multiprocessing
@@ -7,7 +7,7 @@ import sys
 import time
 
 from tests.schedules.sweep import describe
-from tests.schedules.whole.harsh import drawn_harsh
+from tests.schedules.whole.harsh import drawn_harsh, with_timed_caps
 from tests.schedules.whole.scenario import Scenario, drawn
 from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.world import World
@@ -39,9 +39,11 @@ def main() -> int:
     # third of the time (journal/decisions/whole-nodes.md).
     parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
     parser.add_argument("--harsh", action="store_true", help="overloads, poor devices and every cap")
+    parser.add_argument("--timed", action="store_true", help="add timed caps on export and on single sites")
     options = parser.parse_args()
     draw = drawn_harsh if options.harsh else drawn
     scenarios = [draw(options.first + n, options.short) for n in range(options.count)]
+    scenarios = list(map(with_timed_caps, scenarios)) if options.timed else scenarios
     if options.trace:
         world = played(scenarios[0])
         for index, (now_s, event) in enumerate(world.history):

@@ -124,7 +124,7 @@ class CapRules:
         for name, seconds in self._seconds.items():
             if len(seconds) >= INTERVAL_S:
                 cap_kw, kw, most_kw = np.transpose([each[1:4] for each in seconds[-INTERVAL_S:]])
-                self.highest[name] = max(self.highest.get(name, 0.0), kw.mean() / cap_kw.mean())
+                self.highest[name] = max(self.highest.get(name, 0.0), kw.mean() / max(cap_kw.mean(), 1.0))
                 found.append((name, kw.mean(), most_kw.mean()))
         return found
 

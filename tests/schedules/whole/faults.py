@@ -188,6 +188,21 @@ class Faults:
         yield
         await self._world.operator.cancel_caps()
 
+    async def export_cap(self, part: float) -> Spell:
+        await self._world.operator.add_export_cap(part * self._world.feeder.export_cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
+
+    async def import_limit(self, machine: Machine, cap_kw: float) -> Spell:
+        await self._world.operator.add_site_limit(machine.name, "import", cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
+
+    async def export_limit(self, machine: Machine, cap_kw: float) -> Spell:
+        await self._world.operator.add_site_limit(machine.name, "export", cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
+
     async def cap(self, part: float) -> Spell:
         await self._world.operator.add_cap(part * self._world.feeder.cap_kw)
         yield

@@ -37,3 +37,15 @@ def drawn_harsh(seed: int, is_short: bool = False) -> Scenario:
         faults.append(Fault(at_s, name, rng.choice(targets), rng.choice(details), spell_s))
     faults.sort(key=lambda each: each.at_s)
     return scenario._replace(faults=tuple(faults), stored_kwh=rng.choice(((10, 60), (10, 100), (97, 100))))
+
+
+def with_timed_caps(scenario: Scenario) -> Scenario:
+    """The scenario with limits on a few sites, and a cut in any export cap."""
+    rng, feeder = random.Random(f"timed {scenario.seed}"), plant.feeder_of(scenario.kind)
+    menu = [("export_cap", "", rng.choice((0.0, 0.3, 0.7)))] * (feeder.export_cap_kw is not None)
+    for site in rng.sample(feeder.sites[:6], 3):
+        kind = "export_limit" if site.export_kw == plant.SUNNY_EXPORT_KW else "import_limit"
+        menu.append((kind, site.site_id, rng.choice((0.0, 10.0, 25.0))))
+    end_s = rng.uniform(0.5, 1.0) * (scenario.least_s or 300)
+    timed = [Fault(at_s := rng.uniform(20, end_s / 2), *each, end_s - at_s) for each in menu]
+    return scenario._replace(faults=tuple(sorted((*scenario.faults, *timed), key=lambda each: each.at_s)))

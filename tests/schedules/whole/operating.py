@@ -35,6 +35,10 @@ class _Unanswered(Exception):
     """A command has asked for a path that has yet to be read."""
 
 
+def _on(cap_kw: float, direction: str) -> dict:
+    return {"cap_kw": cap_kw, "direction": direction}
+
+
 class Operator:
     def __init__(
         self, servers: Iterable[Server], token: str, tls: ssl.SSLContext, record: Callable[[NamedTuple], None]
@@ -59,6 +63,13 @@ class Operator:
 
     async def add_branch_cap(self, branch_id: str, cap_kw: float) -> None:
         await self.change("branch cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw, "branch_id": branch_id})
+
+    async def add_export_cap(self, cap_kw: float) -> None:
+        await self.change("export cap", cap_kw, f"{FEEDER}/caps?insist=true", _on(cap_kw, "export"))
+
+    async def add_site_limit(self, site_id: str, direction: str, cap_kw: float) -> None:
+        body = _on(cap_kw, direction) | {"site_id": site_id}
+        await self.change(f"{direction} limit {site_id}", cap_kw, f"{FEEDER}/caps?insist=true", body)
 
     async def cancel_caps(self) -> None:
         async with self._one_at_a_time:
