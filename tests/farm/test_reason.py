@@ -92,7 +92,8 @@ def test_a_battery_that_stores_what_its_farm_may_not_export_names_that_limit():
 
 async def test_a_farms_own_limit_is_named_as_the_reason_and_shown_with_its_end(tmp_path):
     await (rig := Rig(tmp_path)).boot()
-    client, own = rig.program.round_client, SiteLimit(SITE.site_id, "import", ((NOW, NOW + 2, 35.0),))
+    client, whole = rig.program.round_client, ((SITE.site_id, 1.0),)
+    own = SiteLimit(whole, "import", ((NOW, NOW + 2, 35.0),))
     hear, client.hear = (
         client.hear,
         lambda sent: hear(replace(sent, outlook=replace(sent.outlook, site_limits=(own,)))),

@@ -24,7 +24,7 @@ async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported
     await rig.boot()
     await rig.run(3)
     client, turn = rig.program.round_client, rig.program.round_client.turn
-    client.turn = lambda sample: turn(sample)._replace(solar_limit_kw=None)
+    client.turn = lambda sample: turn(sample)._replace(solar_limit_kw=None, solar_fallback_kw=math.inf)
     await rig.run(3)
     client.turn = lambda sample: turn(sample)._replace(solar_limit_kw=30.0, solar_fallback_kw=5.0)
     await rig.run(3)

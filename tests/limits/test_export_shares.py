@@ -142,3 +142,24 @@ def test_shares_that_cover_a_branchs_need_and_the_feeders_have_nothing_added_to_
     for site in coop.feeder.sites[8:]:
         share = share_of(coop.limit, site.site_id, site.branch_id)
         assert 0 < needed_share_of(coop.limit, site.branch_id, 0, share) <= share
+
+
+def with_a_timed_cap(coop, cap_kw, monkeypatch):
+    outlook = Coop.outlook.fget
+    monkeypatch.setattr(Coop, "outlook", property(lambda self: replace(outlook(self), export_caps=caps)))
+    caps = ((coop.now + 20, coop.now + 24, cap_kw),)
+    return coop.run()
+
+
+def test_a_timed_cap_that_farms_which_do_not_curtail_can_pass_is_an_alarm_beforehand(monkeypatch):
+    coop = with_a_timed_cap(sunny(3000.0, not_curtailing=[0, 1]), 500.0, monkeypatch)
+    assert AlarmKind.EXPORT_CAP_UNHELD in coop.kinds and "export cap binds, at 500 kW" in coop.result.reason
+
+
+@pytest.mark.parametrize(("cap_kw", "is_told"), [(100.0, True), (700.0, False)])
+def test_the_operator_is_told_beforehand_of_solar_that_is_needed_beyond_a_timed_cap(
+    monkeypatch, cap_kw, is_told
+):
+    assert (
+        AlarmKind.BRANCH_NEEDS_SOLAR in with_a_timed_cap(pumping(800.0), cap_kw, monkeypatch).kinds
+    ) == is_told

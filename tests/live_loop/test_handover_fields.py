@@ -216,6 +216,10 @@ def test_each_restriction_is_set_in_some_scenario():
         before, afresh = restrictions(last, now_s), restrictions(loops[None], now_s)
         unset = {name for name in (before if unset is None else unset) if before[name] == afresh[name]}
     assert not unset
+    last_ones = (
+        each for last, _, _ in map(handed_over, SCENARIOS) for each in last.state.constraints.values()
+    )
+    assert any(each.regulator.ahead > 0 < each.regulator.surely_ahead for each in last_ones)
 
 
 def test_the_next_owner_sheds_as_much_for_export_that_only_a_checking_meter_sees():

@@ -6,9 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.cap_schedule import CapSchedule, Period
+from lowmere.core.grid.local_hours import QUARTERS
 from lowmere.core.grid.site import Branch
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import time_at
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.owner.by_tariff import by_tariff
@@ -16,12 +18,15 @@ from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.summing import outlook_digest
 from lowmere.errors import UserError
 from lowmere.replica.api.caps import add_cap, cancel_cap, list_caps, load_caps
-from lowmere.replica.api.new_caps import NewTemporaryCap
+from lowmere.replica.api.constraints import NewExportCap, set_export_cap
+from lowmere.replica.api.farms import remove_farm
+from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
 from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
 from lowmere.store import layout
 from lowmere.store.client import Delete
+from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
-from tests.deployment.test_sudden_caps import KEYS, NOW_S, caps_of, founded, orders_of
+from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, caps_of, founded, orders_of
 
 NOW = int(NOW_S // 900)
 SITES = tuple(
@@ -62,7 +67,8 @@ async def test_a_sites_limit_goes_only_to_that_farm_and_changes_nothing_for_the_
 
 async def test_a_cap_on_export_holds_for_its_time_and_leaves_import_alone():
     before = await outlook_of(call := await coop())
-    await add_cap(call, "feeder", NewTemporaryCap(0, time_at(NOW + 1), time_at(NOW + 3), direction="export"))
+    cap = NewTemporaryCap(0, time_at(NOW + 1), time_at(NOW + 3), direction="export")
+    await add_cap(call, "feeder", cap, insist=True)
     outlook = await outlook_of(call)
     assert [outlook.export_limit_at(NOW + n) for n in range(4)] == [900, 0, 0, 900]
     assert (outlook.cap_kw, outlook_digest(outlook)) == (before.cap_kw, outlook_digest(before))
@@ -126,3 +132,57 @@ async def test_no_cap_is_stored_that_a_replica_of_the_last_release_would_misread
         await add_cap(call, "feeder", cap, insist=True)
     await add_cap(call, "feeder", NewTemporaryCap(500))
     assert len(await caps_of(call)) == 1
+
+
+@pytest.mark.parametrize(
+    ("roster", "version", "words"),
+    [
+        (ROSTER, "0.7.0", "not curtailing.*20 kW"),
+        (replace(ROSTER, sites=SITES[1:]), "0.6.0", "Lowmere 0.6.0"),
+    ],
+)
+async def test_a_cap_on_a_feeders_export_that_its_farms_cannot_hold_is_doubted(roster, version, words):
+    (call := await coop(roster)).client.put(
+        KEYS.reports, encode([ReportGroup(Report(version, ()), (IDS[2],))])
+    )
+    with pytest.raises(UserError, match=words):
+        await add_cap(call, "feeder", NewTemporaryCap(0, direction="export"))
+
+
+async def test_a_branchs_schedule_is_stored_in_a_round_once_and_not_for_each_farm():
+    sites = tuple(replace(SITES[1], site_id=f"farm-{n}") for n in range(2000))
+    periods = tuple(Period(*QUARTERS[n : n + 2], cap_kw=2000.0 * (n + 1)) for n in range(96))
+    cap = TemporaryCap(0, NO_END, 2000.0, 0, branch_id="mill", direction="export")
+    outlook = PriceBook().outlook(
+        NOW, replace(ROSTER, sites=sites), [replace(cap, schedule=CapSchedule(periods, "UTC"))]
+    )
+    assert len(encode(outlook)) < 100_000
+    ((_, sent),) = by_tariff(["farm-7"], NewRoundInputs(outlook))
+    assert sent.outlook.site_limit_kw("farm-7", "export", NOW, 1) == pytest.approx(NOW % 96 + 1)
+    assert b"farm-8" not in encode(sent)
+
+
+async def test_caps_go_with_their_target_and_the_operator_is_told_and_no_restore_brings_them_back():
+    call = await coop(replace(ROSTER, branches=(), sites=tuple(replace(s, branch_id="") for s in SITES)))
+    caps = [
+        NewTemporaryCap(5, site_id=IDS[4]),
+        NewTemporaryCap(300, direction="export"),
+        NewTemporaryCap(700),
+    ]
+    await load_caps(call, "feeder", caps)
+    backup = await backup_of(call)
+    assert "limits are cancelled" in (await remove_farm(call, IDS[4])).message
+    assert "are cancelled" in (await set_export_cap(call, "feeder", NewExportCap(None))).message
+    assert [cap.cap_kw for cap in await caps_of(call)] == [700]
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    assert [cap.cap_kw for cap in await caps_of(call)] == [700]
+
+
+async def test_loading_a_schedule_again_replaces_an_older_one_that_a_restore_has_brought_back():
+    await load_caps(call := await coop(), "feeder", [evenings(500)])
+    backup = await backup_of(call)
+    await load_caps(call, "feeder", [evenings(600)])
+    await restore(call.client, backup, "me", NOW_S, force=False)
+    assert sorted(cap.cap_kw for cap in await caps_of(call)) == [500, 600]
+    await load_caps(call, "feeder", [evenings(600)])
+    assert [cap.cap_kw for cap in await caps_of(call)] == [600]

@@ -7,10 +7,12 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
+from lowmere.cli.caps import load
 from lowmere.core.grid.cap_schedule import MAX_PERIODS, CapSchedule, Period, lowest_kw
 from lowmere.core.grid.local_hours import QUARTERS, WEEKDAYS
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, cap_in_force_kw
+from lowmere.errors import UserError
 from lowmere.provision.caps_file import read_caps
 from lowmere.runtime.tables.cells import BadInput
 from tests.seeding import drawn
@@ -88,6 +90,29 @@ def test_a_schedule_reads_alike_however_it_is_typed(read, text):
     assert request["schedule"]["periods"] == [WINTER_EVENINGS] and request["direction"] == "import"
 
 
+@pytest.mark.parametrize(
+    ("typed", "hours"),
+    [
+        ("10:10,14:59", ("10:00", "15:00")),
+        ("10:05,10:10", ("10:00", "10:15")),
+        ("23:59,06:01", ("23:45", "06:15")),
+        ("10:10,10:05", ("00:00", "24:00")),
+        ("24:00,00:00", ("00:00", "24:00")),
+    ],
+)
+def test_times_of_day_are_widened_to_whole_quarter_hours(read, typed, hours):
+    ((request,),) = read(f"start,end,cap_kw\n{typed},5").values()
+    assert request["schedule"]["periods"] == [Period(*hours, cap_kw=5)]
+
+
+@pytest.mark.parametrize("column", ["site", "farm_id", "type", "from", "date"])
+def test_a_column_that_would_be_ignored_and_so_widen_a_cap_is_refused(tmp_path, column):
+    (path := tmp_path / "caps.csv").write_text(f"{column},cap_kw,notes\nx,200,asked by telephone")
+    with pytest.raises(UserError, match=f"column {column}: this column is unknown") as raised:
+        load(None, path, "north")
+    assert "column notes" not in str(raised.value)
+
+
 def test_rows_make_one_schedule_for_each_target_and_rows_with_dates_stay_apart(read):
     found = read(
         "feeder_id,site_id,direction,start,end,cap_kw\n"
@@ -106,7 +131,8 @@ def test_rows_make_one_schedule_for_each_target_and_rows_with_dates_stay_apart(r
 @pytest.mark.parametrize(
     ("text", "words"),
     [
-        ("start,end,cap_kw\n10:05,11:00,5", "row 2, column start: .*quarter of an hour"),
+        ("start,end,cap_kw\n10:65,11:00,5", "row 2, column start: .*time of day"),
+        ("start,end,cap_kw\n0.25,0.50,5", "row 2, column start: .*time of day"),
         ("start,end,cap_kw\n10:00,25:00,5", "row 2, column end"),
         ("start,end,cap_kw\n10:00,10:00,5", "row 2, column end: .*another time"),
         ("start,end,cap_kw\n10:00,11:00,-5", "row 2, column cap_kw"),

@@ -52,12 +52,12 @@ def load(
     insist: Insist = False,
 ) -> None:
     """Load caps that repeat by day and month, or that have dates. A schedule replaces its target's last."""
-    from lowmere.provision.caps_file import COLUMNS, KNOWN_COLUMNS, read_caps
+    from lowmere.provision.caps_file import COLUMNS, KNOWN_COLUMNS, REMARKS, read_caps
     from lowmere.provision.review import InputReview
     from lowmere.runtime.tables.times import zone_named
 
     by_feeder = read_caps(file, feeder, zone_named(timezone))
-    (review := InputReview()).columns(file, COLUMNS, KNOWN_COLUMNS)
+    (review := InputReview()).columns(file, COLUMNS, (*KNOWN_COLUMNS, *REMARKS), is_strict=True)
     conclude(review, insist)
     for request in (each for own in by_feeder.values() for each in own if timezone and "schedule" in each):
         request["schedule"]["timezone"] = timezone

@@ -312,6 +312,8 @@ class FarmApp:
             troubles["outcome"] = f"it refused the last one: {why}"
         if why := self.round_client.save_trouble:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
+        if why := self._why_no_limit_is_held():
+            troubles["limit"] = f"nothing holds the network operator's limit for this farm, since {why}"
         if why := self._duplicates.trouble:
             troubles["duplicate"] = why
         if self.loop.recall_trouble:
@@ -319,6 +321,19 @@ class FarmApp:
         if self._writer.trouble:
             troubles["logbook"] = f"new readings and messages are only in memory: {self._writer.trouble}"
         return troubles
+
+    def _why_no_limit_is_held(self) -> str:
+        outlook, battery = self.round_client.machine.limits.outlook, self.loop.battery
+        directions = {each.direction for each in (outlook and outlook.site_limits) or ()}
+        if directions and self._config.shadow:
+            return "it is in shadow mode"
+        if (
+            "export" in directions
+            and battery.site.export_kw
+            and not (battery.site.curtails and battery.can_curtail)
+        ):
+            return "it is not set up to limit its solar"
+        return ""
 
     def _troubles(self) -> dict[str, str]:
         link, machine, troubles = self.round_client.link, self.round_client.machine, self._faults()

@@ -226,8 +226,7 @@ class ControlLoop:
         if self._devices.is_shadow or (limit_kw is None and not self._driver.can_curtail):
             self.battery.inverter.took_limit = False
             return {}
-        if limit_kw is None:
-            limit_kw = fallback_kw = math.inf
+        limit_kw = math.inf if limit_kw is None else limit_kw
         hold_s = whole_hold_s(command.ends_s - self._clock.uptime_s())
         try:
             await self._driver.limit_solar(limit_kw, fallback_kw, hold_s)

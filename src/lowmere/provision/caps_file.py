@@ -1,6 +1,7 @@
 """The file of `lowmere caps load`: caps that repeat by day and month, and caps with dates."""
 
 import calendar
+import math
 import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, tzinfo
@@ -8,8 +9,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from lowmere.core.grid.cap_schedule import MAX_PERIODS, Direction, Period, Target
-from lowmere.core.grid.local_hours import WEEKDAYS
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.local_hours import QUARTERS, WEEKDAYS
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.protocol.caps import target_problem
 from lowmere.provision.rosters import known_branch
 from lowmere.runtime.tables import cells
@@ -19,6 +20,7 @@ from lowmere.runtime.tables.times import TimeReader
 
 COLUMNS = ("cap_kw",)
 KNOWN_COLUMNS = (*COLUMNS, "feeder_id", "branch_id", "site_id", "direction", "start", "end", "days", "months")
+REMARKS = ("note", "notes", "comment", "comments")  # Any other column that is ignored could widen a cap.
 _DAYS = [name.lower() for name in calendar.day_name]
 _MONTHS = [name.lower() for name in calendar.month_name[1:]]
 _CLOCK = re.compile(r"(\d{1,2})(?:[:.h](\d\d)(?::00)?)? ?(?:([ap])\.?m\.?)?", re.IGNORECASE)
@@ -107,26 +109,28 @@ def _dates(row: Row, read: TimeReader, zone: tzinfo | None) -> dict[str, datetim
 
 
 def _period(row: Row, cap_kw: float) -> Period:
-    start, end = (row.text(key, _time_of_day) if row.cells.get(key) else "00:00" for key in ("start", "end"))
-    start, end = start.replace("24:00", "00:00"), end.replace("00:00", "24:00")
-    if start == end:
+    first, last = (row.text(key, _minute_of_day) if row.cells.get(key) else 0 for key in ("start", "end"))
+    if first == last != 0:
         raise row.bad("end", f"found {row.cells['end']}; expected another time than the start")
+    first_slot, end_slot = first // 15, math.ceil(last / 15) or DAY
+    if 0 < last < first and first_slot <= end_slot:  # Widened, it leaves no quarter-hour out.
+        first_slot, end_slot = 0, DAY
+    start, end = QUARTERS[first_slot], QUARTERS[end_slot]
     days = row.text("days", _days) if row.cells.get("days") else None
     months = row.text("months", _months) if row.cells.get("months") else None
     return Period(start, end, tuple(WEEKDAYS[each] for each in days) if days else None, months, cap_kw=cap_kw)
 
 
-def _time_of_day(text: str) -> str:
+def _minute_of_day(text: str) -> int:
     found = _CLOCK.fullmatch(text)
     assert found
     hour, minute = int(found[1]), int(found[2] or 0)
     if found[3] and 1 <= hour <= 12:
         hour = hour % 12 + 12 * (found[3].lower() == "p")
-    if (hour, minute) == (23, 59):
-        hour, minute = 24, 0
-    if minute not in (0, 15, 30, 45) or (hour, minute) > (24, 0):
-        raise ValueError(f"found {text}; expected a quarter of an hour, such as 08:15")
-    return f"{hour:02}:{minute:02}"
+    # After a point, 50 may be half an hour, or a spreadsheet's half of a day.
+    if minute > 59 or (hour, minute) > (24, 0) or ("." in text[:3] and minute % 15):
+        raise ValueError(f"found {text}; expected a time of day, such as 08:15")
+    return 60 * (hour % 24) + minute
 
 
 def _days(text: str) -> tuple[int, ...] | None:

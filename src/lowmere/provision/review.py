@@ -96,8 +96,13 @@ class InputReview:
         for each in filter(None, problems):
             self.add(f"{path}, row {each.row}", [Doubt(each.column, each.sentence)])
 
-    def columns(self, path: Path, needed: Sequence[str], known: Sequence[str]) -> None:
-        """Doubts an unknown column that may hold a known one which the file lacks, and warns of any other."""
+    def columns(
+        self, path: Path, needed: Sequence[str], known: Sequence[str], is_strict: bool = False
+    ) -> None:
+        """Doubts an unknown column that may hold a known one which the file lacks.
+
+        It warns of any other, or if it `is_strict` doubts that too.
+        """
         table = read_table(path, needed)
         header, place = list(map(column_key, table.header)), f"{path}, row {table.header_row}"
         lacking = [name for name in known if name not in header]
@@ -107,6 +112,9 @@ class InputReview:
                     self.add(place, [Doubt(written, "it appears twice, and only the last would count.")])
             elif near := get_close_matches(name[:50], lacking, 2, NEAR_MISS) or _same_meaning(name, lacking):
                 sentence = f"this column is unknown, and would be ignored. Is it {' or '.join(near)}?"
+                self.add(place, [Doubt(written, sentence)])
+            elif name and is_strict:
+                sentence = f"this column is unknown, and would be ignored. Is it one of {', '.join(lacking)}?"
                 self.add(place, [Doubt(written, sentence)])
             elif name:
                 self.warnings.append(f"{place}, column {written}: this column is unknown, and is ignored.")

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.protocol.caps import TemporaryCap
+from lowmere.core.protocol.caps import TemporaryCap, target_problem
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.price_book import PriceBook, TariffTerms
@@ -151,7 +151,7 @@ async def restore(
             saved |= {key: value for key, value in live.items() if key.startswith(TURNED_BACK)}
         else:
             later = _may_be_later(live, saved)
-            saved |= {} if is_behind(live, saved) else _without_removed_branches(live, saved)
+            saved |= {} if is_behind(live, saved) else _without_removed_targets(live, saved)
             saved |= _with_later_prices(later, saved) | _with_later_caps(later, saved)
             saved = {key: later[key] for key in later if key.startswith(layout.TARIFF_TERMS)} | saved
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
@@ -255,15 +255,15 @@ def _with_later_caps(live: Values, saved: Values) -> dict[str, bytes]:
     return merged
 
 
-def _without_removed_branches(live: Values, saved: Values) -> dict[str, bytes]:
-    """The backup's caps, less those of branches that have since gone. The roster is not turned back."""
+def _without_removed_targets(live: Values, saved: Values) -> dict[str, bytes]:
+    """The backup's caps, less those whose targets have since gone. The roster is not turned back."""
     kept = {}
     for key in (key for key in saved if key.startswith(layout.CAPS)):
         with contextlib.suppress(Malformed):
             feeder = decode(live.get(layout.FeederKeys(layout.feeder_of(key)).roster, b""), Feeder)
-            known, caps = {"", *(each.branch_id for each in feeder.branches)}, _caps_in(saved[key])
-            if any(cap.branch_id not in known for cap in caps):
-                kept[key] = encode([cap for cap in caps if cap.branch_id in known])
+            caps = _caps_in(saved[key])
+            if len(held := [cap for cap in caps if not target_problem(feeder, *cap.target)]) < len(caps):
+                kept[key] = encode(held)
     return kept
 
 

@@ -50,7 +50,7 @@ class WholeChecker(LiveChecker):
         self._usual_caps_kw |= {f"branch {each.branch_id}": each.cap_kw for each in feeder.branches}
         self._branch_caps: list[tuple[float, float]] = []
         self._export_caps: list[tuple[float, float]] = []
-        self._site_limits = SiteLimitRules(scenario.late_s)
+        self.site_limits = SiteLimitRules(scenario.late_s)
         self._asked_cap_kw = self._checked_cap_kw = feeder.cap_kw  # the lowest, and at the last round's sum
         self._sampled_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # with a fresh signal
         self._opened_s: dict[int, float] = {}
@@ -120,7 +120,7 @@ class WholeChecker(LiveChecker):
             case history.Booted(site_id):
                 self._commissioning.discard(site_id)
             case events.Struck(fault, machines) if fault.detail in ("old", "empty"):
-                self._site_limits.lost_by(machines)
+                self.site_limits.lost_by(machines)
             case events.Asked("cap", cap_kw):
                 self._asked_cap_kw = min(self._asked_cap_kw, cap_kw)
             case events.Asked(change):
@@ -160,7 +160,7 @@ class WholeChecker(LiveChecker):
             self._caps.clear()
             self._branch_caps.clear()
             self._export_caps.clear()
-            self._site_limits.cancelled()
+            self.site_limits.cancelled()
         elif change == "resume":
             self._orders.clear()
         elif change == "go-back":  # It is carried out even in a pause.
@@ -175,7 +175,7 @@ class WholeChecker(LiveChecker):
         elif change == "export cap":
             self._export_caps.append((self.now_s, value))
         elif " limit " in change:
-            self._site_limits.confirmed(self.now_s, *change.split(" limit "), value)
+            self.site_limits.confirmed(self.now_s, *change.split(" limit "), value)
         elif change == "revoke":
             self.members.remove(value)
             self._revoked_s[value] = self.now_s
@@ -265,7 +265,7 @@ class WholeChecker(LiveChecker):
         signalled_s = max(map(self._issued_s, self._newest[site_id].values()), default=0)
         if signalled_s > self._orders.get("to-share", math.inf) + ORDER_S:
             self._expect(Invariant.TO_SHARE, is_in_fallback, "{} hears its owner, but not the order", site_id)
-        self._site_limits.signalled(self.now_s, site_id, signalled_s - ORDER_S)
+        self.site_limits.signalled(self.now_s, site_id, signalled_s - ORDER_S)
         if heard_kw := self._heard_cap_kw.get(site_id):
             has_heard = heard_kw <= self._temporary_cap_kw(signalled_s - ORDER_S)
             self._expect(Invariant.CAP_IN_FORCE, has_heard, "{} hears its owner, but not the cap", site_id)
@@ -301,7 +301,7 @@ class WholeChecker(LiveChecker):
                 example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
                 figures = site_id, flow.commanded_kw, most_kw
                 self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
-        self._site_limits.flowed(self.now_s, farms)
+        self.site_limits.flowed(self.now_s, farms)
         signalled = {each for each in farms if self._sampled_s[each] > self.now_s - SAMPLE_S}
         self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled)
         for name, kw, most_kw in self.caps.interval_ended() if second == INTERVAL_S - 1 else ():

@@ -34,11 +34,13 @@ class SiteLimitRules:
 
     def lost_by(self, site_ids: Collection[str]) -> None:
         """Their disks are lost or old, which is limit L7."""
-        self._confirmed_s = {each: at_s for each, at_s in self._confirmed_s.items() if each[1] not in site_ids}
+        self._confirmed_s = {
+            each: at_s for each, at_s in self._confirmed_s.items() if each[1] not in site_ids
+        }
         self._kept_s = {each: at_s for each, at_s in self._kept_s.items() if each[1] not in site_ids}
 
     def flowed(self, now_s: float, farms: Mapping[str, Flow]) -> None:
-        """No battery charges beyond a limit on import, and no sun that can be limited passes one on export."""
+        """No battery charges beyond a limit on import, and no sun that can be cut passes one on export."""
         for limit, kept_s in self._kept_s.items():
             direction, site_id, cap_kw = limit
             flow = farms[site_id]
@@ -51,4 +53,6 @@ class SiteLimitRules:
             if over_kw <= SLACK_KW or not flow.is_sound:
                 self._kept_s[limit] = now_s
             elif now_s - kept_s > self._most_s:
-                raise Breach(f"SITE_LIMIT: {site_id} draws {draw_kw:.1f} kW, with an {direction} limit of {cap_kw}")
+                raise Breach(
+                    f"SITE_LIMIT: {site_id} draws {draw_kw:.1f} kW, with an {direction} limit of {cap_kw}"
+                )

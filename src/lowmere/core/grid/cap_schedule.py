@@ -28,6 +28,11 @@ def lowest_kw(spans: Iterable[CapSpan], first: int, count: int) -> Floats:
     return cap_kw
 
 
+def lowest_during(spans: Iterable[CapSpan], first: int, count: int) -> float:
+    """The lowest cap in any of `count` intervals from `first`; inf if there is none."""
+    return min((kw for start, end, kw in spans if start < first + count and first < end), default=np.inf)
+
+
 class Period(LocalHours, frozen=True, kw_only=True):
     """A cap in some hours."""
 

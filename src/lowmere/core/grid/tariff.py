@@ -1,6 +1,6 @@
 """A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import chain, repeat
 from typing import NamedTuple
@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
-from lowmere.core.grid.cap_schedule import CapSpan, Direction, lowest_kw
+from lowmere.core.grid.cap_schedule import CapSpan, Direction, lowest_during, lowest_kw
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY
 
@@ -21,9 +21,9 @@ PLAUSIBLE = 1.3  # times the highest import price in an outlook: the most that a
 
 
 class SiteLimit(NamedTuple):
-    """Caps that one farm holds by itself."""
+    """Caps that farms hold by themselves, each to its own part of them."""
 
-    site_id: str
+    parts: tuple[tuple[str, float], ...]  # by farm. A site's own limit has one part, of 1.
     direction: Direction
     spans: tuple[CapSpan, ...]
 
@@ -66,15 +66,31 @@ class RoundInputs(msgspec.Struct, frozen=True):
         """The usual export cap, or infinity if there is none."""
         return np.inf if self.export_cap_kw is msgspec.UNSET else self.export_cap_kw
 
-    def export_limit_at(self, interval: int) -> float:
-        """The export cap in an interval, temporary ones included; infinity if there is none."""
-        during = (kw for start, end, kw in self.export_caps or () if start <= interval < end)
-        return min([self.export_limit_kw, *during])
+    def export_limit_at(self, first: int, count: int = 1) -> float:
+        """The lowest export cap in `count` intervals from `first`; infinity if there is none."""
+        return min(self.export_limit_kw, lowest_during(self.export_caps or (), first, count))
+
+    def export_caps_kw(self, usual_kw: float) -> Floats:
+        """By slot, the export cap in the day from now."""
+        return np.roll(lowest_kw(self.export_caps or (), self.now, DAY).clip(max=usual_kw), self.now)
+
+    def site_spans(self, site_id: str, direction: Direction) -> Iterator[CapSpan]:
+        """The limits that this farm holds by itself."""
+        for limit in (each for each in self.site_limits or () if each.direction == direction):
+            if part := dict(limit.parts).get(site_id):
+                yield from ((start, end, part * kw) for start, end, kw in limit.spans)
 
     def site_limit_kw(self, site_id: str, direction: Direction, first: int, count: int) -> Floats:
         """A site's own limit in each of `count` intervals from `first`; infinity where it has none."""
-        own = (each for each in self.site_limits or () if each[:2] == (site_id, direction))
-        return lowest_kw((span for each in own for span in each.spans), first, count)
+        return lowest_kw(self.site_spans(site_id, direction), first, count)
+
+    def limits_by_farm(self) -> dict[str, tuple[SiteLimit, ...]]:
+        """Each farm's own parts of the `site_limits`."""
+        found: dict[str, tuple[SiteLimit, ...]] = {}
+        for parts, direction, spans in self.site_limits or ():
+            for site_id, part in parts:
+                found[site_id] = (*found.get(site_id, ()), SiteLimit(((site_id, part),), direction, spans))
+        return found
 
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
         """The caps of one of the feeder's branches, with no prices."""
@@ -116,8 +132,8 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
     def for_farm(self, site_id: str) -> "RoundInputs":
         """The owner's inputs, as this farm gets them."""
-        limits = tuple(each for each in self.site_limits or () if each.site_id == site_id)
-        own = msgspec.structs.replace(self, other_tariffs=(), site_limits=limits or msgspec.UNSET)
+        limits = self.limits_by_farm().get(site_id, msgspec.UNSET)
+        own = msgspec.structs.replace(self, other_tariffs=(), site_limits=limits)
         for site_ids, tariff in self.other_tariffs:
             if site_id in site_ids:
                 return own.priced_by(tariff)

@@ -168,7 +168,7 @@ def check_round(
     }
     state, short = with_export_shares(state, feeder, farms, inside, needed_kw), tuple[Alarm, ...]()
     if feeder.export_cap_kw is not None:
-        limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state)
+        limit, short = with_issued_shares(limit, feeder, state), export_alarms(feeder, state, outlook)
     loads_kw = np.array([LAYOUT.unpack(kw)["load_kw"] for kw in sums.read_kw])
     state = replace(
         state.issuing(outlook.now, allowance),
@@ -192,7 +192,7 @@ def check_round(
     result = replace(
         result,
         reason="; ".join(
-            [result.reason, *binding_branches(limit, results).values(), *export_binds(feeder, limit)]
+            [result.reason, *binding_branches(limit, results).values(), *export_binds(feeder, limit, outlook)]
         ),
         alarms=result.alarms
         + tuple(

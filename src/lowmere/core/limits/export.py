@@ -26,6 +26,7 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
 from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
 from lowmere.core.limits.reserve import FarmBounds
@@ -63,13 +64,16 @@ def export_room(feeder: Feeder, farms: FarmBounds, load_kw: Floats) -> Floats:
     return room
 
 
-def export_binds(feeder: Feeder, limit: SafetyLimits) -> list[str]:
+def export_binds(feeder: Feeder, limit: SafetyLimits, outlook: RoundInputs) -> list[str]:
     """A part of a round's reason, if the week's mean export would not have fitted at some time of day."""
-    if (room := unpack(limit.export_room)).min(initial=AMPLE) >= 1:
+    if not limit.export_room or feeder.export_cap_kw is None:
         return []
-    return [
-        f"the export cap binds, at {feeder.export_cap_kw:.0f} kW, most at {slot_in_words(int(room.argmin()))}"
-    ]
+    room, caps_kw = unpack(limit.export_room), outlook.export_caps_kw(feeder.export_cap_kw)
+    is_cut = (caps_kw < feeder.export_cap_kw) & (room < AMPLE)
+    room[is_cut] *= caps_kw[is_cut] / feeder.export_cap_kw
+    if room[slot := int(room.argmin())] >= 1:
+        return []
+    return [f"the export cap binds, at {caps_kw[slot]:.0f} kW, most at {slot_in_words(slot)}"]
 
 
 def with_export_shares(
@@ -165,19 +169,26 @@ def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
     return shares
 
 
-def export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
+def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tuple[Alarm, ...]:
     """Why the shares may not hold the export cap: solar that an import cap needs, or that nothing limits."""
     shares = np.array([state.issued_export_shares[site.site_id] for site in feeder.installed_sites])
-    found = [*_not_curtailing(feeder, state)]
+    caps_kw = outlook.export_caps_kw(usual_kw := feeder.export_cap_kw or 0.0)
+    found = [*_not_curtailing(feeder, state, float(caps_kw.min()))]
     for name, needed_kw, sunny_kw in _needs(feeder, state):
+        over_kw = np.where(caps_kw < usual_kw, needed_kw.clip(max=sunny_kw.sum()) - caps_kw, 0.0)
         if _falls_short(given_kw := float(shares @ sunny_kw), needed_kw, sunny_kw):
-            text = (
-                f"demand needs up to {needed_kw.max():.0f} kW of solar to stay under the cap, at "
-                f"{slot_in_words(int(needed_kw.argmax()))}, and export shares give only {given_kw:.0f} kW. "
-                "With no signal farms export what it needs, so the export cap may then be passed"
-            )
-            alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
-            found.append(on_branch(name, alarm) if name else alarm)
+            slot, short = int(needed_kw.argmax()), f"export shares give only {given_kw:.0f} kW"
+        elif round(over_kw[slot := int(over_kw.argmax())]) > 0:
+            short = f"a timed cap allows only {caps_kw[slot]:.0f} kW of export"
+        else:
+            continue
+        text = (
+            f"demand needs up to {needed_kw[slot]:.0f} kW of solar to stay under the cap, at "
+            f"{slot_in_words(slot)}, and {short}. "
+            "With no signal farms export what it needs, so the export cap may then be passed"
+        )
+        alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
+        found.append(on_branch(name, alarm) if name else alarm)
     return tuple(found)
 
 
@@ -192,16 +203,12 @@ def _falls_short(given_kw: float, needed_kw: Floats, sunny_kw: Floats) -> bool:
     return round(given_kw) < round(float(min(needed_kw.max(), sunny_kw.sum())))
 
 
-def _not_curtailing(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
+def _not_curtailing(feeder: Feeder, state: CheckState, cap_kw: float) -> tuple[Alarm, ...]:
     """Names the farms that are listed as curtailing, and don't.
 
     It is an alarm if their sun fills the cap, with that of the sites that are listed with no limit.
     """
-    unproved_kw, sunless, cap_kw = (
-        _unproved_kw(feeder, state),
-        set(state.sunless),
-        feeder.export_cap_kw or 0.0,
-    )
+    unproved_kw, sunless = _unproved_kw(feeder, state), set(state.sunless)
     sunny_kw = sum(kw for each, kw in unproved_kw.items() if each in state.peaks and each not in sunless)
     unlimited = (site for site in feeder.sites if not (site.installed and site.curtails))
     listed_kw = sum(site.connection_kw[1] for site in unlimited if site.site_id not in sunless)

@@ -11,7 +11,6 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
-from lowmere.core.grid.cap_schedule import lowest_kw
 from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.grid.time import INTERVAL_S
@@ -58,8 +57,7 @@ class Constraint(NamedTuple):
     def under(self, outlook: RoundInputs) -> "Constraint":
         """This constraint with the operator's caps by time."""
         if self.exporters:
-            timed_kw = lowest_kw(outlook.export_caps or (), outlook.now, DAY).clip(max=self.nominal_kw)
-            return self._replace(caps_kw=np.roll(timed_kw, outlook.now).tolist())
+            return self._replace(caps_kw=outlook.export_caps_kw(self.nominal_kw).tolist())
         own = outlook.on_branch(self.branch_id, self.nominal_kw) if self.branch_id else outlook
         return self._replace(caps_kw=caps_kw(own).tolist())
 

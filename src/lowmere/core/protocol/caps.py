@@ -8,6 +8,7 @@ a branch's export    its farms, each to a part of the cap in proportion to its e
 one site             that farm, at each sample
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import ClassVar
 
@@ -119,14 +120,17 @@ def with_other_caps(
 ) -> RoundInputs:
     """The outlook with the caps on export and on single sites, as known in interval `known_at`."""
     export_caps, site_limits = list[CapSpan](), list[SiteLimit]()
+    on_branches = defaultdict[str, list[CapSpan]](list)
     for cap in (each for each in _known(caps, known_at) if not each.is_checked_by_rounds):
-        spans = cap.spans(outlook.now, outlook.now + LATER_HORIZON)
+        if not (spans := cap.spans(outlook.now, outlook.now + LATER_HORIZON)):
+            continue
         if cap.site_id:
-            site_limits += [SiteLimit(cap.site_id, cap.direction, tuple(spans))] * bool(spans)
+            site_limits.append(SiteLimit(((cap.site_id, 1.0),), cap.direction, tuple(spans)))
         elif cap.branch_id:
-            site_limits += _among_sites(feeder, cap.branch_id, spans)
+            on_branches[cap.branch_id] += spans
         elif feeder.export_cap_kw is not None:
             export_caps += spans
+    site_limits += [_among_sites(feeder, *each) for each in on_branches.items()]
     return replace(outlook, export_caps=tuple(export_caps) or UNSET, site_limits=tuple(site_limits) or UNSET)
 
 
@@ -134,12 +138,11 @@ def _known(caps: Iterable[TemporaryCap], now: int) -> Iterator[TemporaryCap]:
     return (cap for cap in caps if cap.as_of(now).announced <= now)
 
 
-def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> Iterator[SiteLimit]:
-    """A branch's cap on export, less what nothing can limit, as a limit for each farm that curtails."""
+def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> SiteLimit:
+    """A branch's caps on export, less what nothing can limit, in parts for the farms that curtail."""
     branch = replace(feeder, sites=tuple(site for site in feeder.sites if site.branch_id == branch_id))
-    sites = [site for site in branch.installed_sites if site.curtails and site.connection_kw[1] and spans]
+    sites = [site for site in branch.installed_sites if site.curtails and site.connection_kw[1]]
     whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), branch.uncurtailed_kw
-    for site in sites:
-        part = site.connection_kw[1] / whole_kw
-        own = ((start, end, part * max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)
-        yield SiteLimit(site.site_id, "export", tuple(own))
+    parts = tuple((site.site_id, site.connection_kw[1] / whole_kw) for site in sites)
+    left = tuple((start, end, max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)
+    return SiteLimit(parts, "export", left)

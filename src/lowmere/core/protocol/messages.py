@@ -142,6 +142,7 @@ Fault = Literal[
     "disk",
     "logbook",
     "duplicate",
+    "limit",
     "format",  # An owner records this one, for a farm that was refused for its wire format.
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)

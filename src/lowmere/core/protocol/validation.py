@@ -52,6 +52,8 @@ def validate_outlook(outlook: RoundInputs) -> None:
             _require_between(field, cap_kw, 0, MAX_FLOAT32)
             for interval in start, end:
                 _require_between(field, interval, -MAX_INTERVAL, MAX_INTERVAL)
+    for _, part in (each for limit in outlook.site_limits or () for each in limit.parts):
+        _require_between("outlook.site_limits", part, 0, 1)
     _require_between("outlook.export_cap_kw", outlook.export_limit_kw, 0, math.inf)
     for _, cap_kw in outlook.later_caps:
         _require_between("outlook.later_caps", cap_kw, -MAX_FLOAT32, MAX_FLOAT32)

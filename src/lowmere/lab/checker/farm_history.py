@@ -270,7 +270,9 @@ class FarmHistory:
     def _opened(self, opened: Open) -> None:
         fleet, outlook = self._data.fleet, opened.outlook
         is_mixed = len(fleet.tariff_ids) > 1 or outlook.reference_price
-        others = tuple(each for each in outlook.site_limits or () if each.site_id != self._site_id)
+        others = tuple(
+            each for each in outlook.site_limits or () if dict(each.parts).keys() != {self._site_id}
+        )
         common = replace(outlook.without_prices() if is_mixed else outlook, site_limits=others)
         digest = hashlib.sha256(encode(common)).digest()
         self._observed.rounds[opened.round].openings.add((opened.base_version, digest))

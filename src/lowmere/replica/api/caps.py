@@ -1,6 +1,7 @@
 """Routes to list, set and cancel temporary caps."""
 
 import math
+from collections import Counter
 from collections.abc import Collection, Sequence
 from datetime import datetime
 
@@ -11,7 +12,7 @@ from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
 from lowmere.core.grid.time import MAX_SKEW_S, time_at
-from lowmere.core.protocol.caps import TemporaryCap
+from lowmere.core.protocol.caps import TemporaryCap, target_problem
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.api import new_caps
@@ -119,7 +120,8 @@ async def _add(
 
     before = caps_in(stored, now := new[0].announced)
     if is_load:
-        known = {_as_asked(cap, now + 1) for cap in before}
+        schedules = Counter(cap.target for cap in before if cap.schedule)  # A restore can leave two.
+        known = {_as_asked(cap, now + 1) for cap in before if not cap.schedule or schedules[cap.target] == 1}
         if not (new := [cap for cap in dict.fromkeys(new) if _as_asked(cap, now + 1) not in known]):
             return Done(f"{feeder_id} has these caps already.")
     scheduled = {cap.target for cap in new if cap.schedule}
@@ -231,6 +233,16 @@ async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: fl
         return [], ""
     sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
     return [Put(keys.orders, encode(replace(orders, share_through=blind)))], sentence
+
+
+async def cancel_caps_with_no_target(call: RequestContext, feeder: Feeder) -> tuple[list[Put], str]:
+    """Cancels the caps on what this new roster lacks. Returns the writes, and a clause for the operator."""
+    (stored,) = await call.read(key := layout.FeederKeys(feeder.feeder_id).caps)
+    caps, now = caps_in(stored, 0), call.clock.now_s() // INTERVAL_S
+    kept = [cap for cap in caps if not target_problem(feeder, *cap.target)]
+    cancelled = [cap for cap in caps if cap.end > now and target_problem(feeder, *cap.target)]
+    words = f", and cancelled {caps_in_words(cancelled)}" if cancelled else ""
+    return [Put(key, encode(kept))] * (kept != caps), words
 
 
 async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:

@@ -9,19 +9,16 @@ from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
 from lowmere.core.grid.site import Amount, Branch, Feeder, checked_id
 from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import unsummed_warning
-from lowmere.core.protocol.codec import encode
-from lowmere.replica.api.caps import caps_in, caps_in_words, fall_back_until_checked, last_cap_ends_s
+from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.check_settings import refuse_a_firm_cap_above
 from lowmere.replica.api.farms import CapKw, must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
 from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
-from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
-from lowmere.store.layout import FeederKeys
 
 routes = Routes(use_the_clock=True)
 
@@ -171,14 +168,9 @@ async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) ->
         raise Conflict(f"branch {branch_id} still has meter {min(own)}; revoke it first")
     sites = tuple(replace(site, branch_id="") if site.branch_id == branch_id else site for site in was.sites)
     must_be_held(call, register, feeder := replace(was, sites=sites, branches=others))
-    (stored,) = await call.read(key := FeederKeys(feeder_id).caps)
-    kept = [cap for cap in caps_in(stored, 0) if cap.branch_id != branch_id]
-    what, now = f"removed branch {branch_id} of feeder {feeder_id}", int(call.clock.now_s() // INTERVAL_S)
-    if cancelled := [cap for cap in caps_in(stored, now) if cap.branch_id == branch_id]:
-        what += f", and cancelled {caps_in_words(cancelled)}"
-    await call.commit(
-        AuditEvent(what, AuditKind.FEEDER, feeder_id), put_roster(feeder), Put(key, encode(kept))
-    )
+    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
+    what = f"removed branch {branch_id} of feeder {feeder_id}{cancelled}"
+    await call.commit(AuditEvent(what, AuditKind.FEEDER, feeder_id), put_roster(feeder), *writes)
     done = f"Branch {branch_id} is removed, and its cap is no longer held."
     return Done(done + " Its temporary caps are cancelled." * bool(cancelled) + unsummed_warning(was, feeder))
 
@@ -192,12 +184,15 @@ async def set_export_cap(
     must_be_held(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
     refuse_doubts(export_cap_doubts(feeder), insist)
     words = "no export cap" if kw is None else f"an export cap of {kw:g} kW"
-    await call.commit(
-        AuditEvent(f"gave feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id), put_roster(feeder)
-    )
+    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
+    what = AuditEvent(f"gave feeder {feeder_id} {words}{cancelled}", AuditKind.FEEDER, feeder_id)
+    await call.commit(what, put_roster(feeder), *writes)
     was_kw = register.feeder.export_cap_kw
     if kw is not None and (was_kw is None or kw < was_kw):
         when = "It holds at once: until the next round, farms export only what the live signal allows."
     else:
         when = "Each farm's share follows with the next round's outcome."
-    return Done(f"Feeder {feeder_id} has {words}. {when}")
+    return Done(
+        f"Feeder {feeder_id} has {words}. {when}"
+        + " Its timed caps on export are cancelled." * bool(cancelled)
+    )

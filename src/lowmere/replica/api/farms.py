@@ -24,7 +24,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
-from lowmere.replica.api.caps import fall_back_until_checked, last_cap_ends_s
+from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.feeders import home_of, put_roster, read_sizes, register_of
 from lowmere.replica.api.routes import (
     Conflict,
@@ -264,10 +264,12 @@ async def remove_farm(call: RequestContext, site_id: str) -> Done:
     feeder = _with_overruling(replace(register.feeder, sites=others), site_id, False)
     enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
     must_be_held(call, register, feeder)
-    event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
+    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
+    event = AuditEvent(f"removed farm {site_id}{cancelled}", AuditKind.FARM_REMOVED, site_id)
     claim = Delete(layout.FeederKeys(feeder.feeder_id).claim(site_id))
-    await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder))
-    warning = unsummed_warning(register.feeder, feeder)
+    await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder), *writes)
+    warning = " Its own limits are cancelled. If it moves, set them on its new feeder." * bool(cancelled)
+    warning += unsummed_warning(register.feeder, feeder)
     return Done(f"{site_id} is off the roster, and its share is free.{warning}")
 
 

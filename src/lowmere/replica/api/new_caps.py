@@ -94,7 +94,7 @@ def doubts(new: NewTemporaryCap, feeder: Feeder, software: Mapping[str, str]) ->
         yield from temporary_cap_doubts(cap_kw, usual_kw)
     if not (sites := _held_by(new, feeder)):
         return
-    field = "site_id" if new.site_id else "branch_id"
+    field = "site_id" if new.site_id else "branch_id" if new.branch_id else "cap_kw"
     if new.direction == "import" and not sites[0].installed:
         yield Doubt(field, f"{new.site_id} has no controller yet, so nothing holds its limit.")
     if new.direction == "export" and (kw := replace(feeder, sites=sites).uncurtailed_kw) > min(new.caps_kw):
@@ -107,8 +107,7 @@ def doubts(new: NewTemporaryCap, feeder: Feeder, software: Mapping[str, str]) ->
 
 
 def _held_by(new: NewTemporaryCap, feeder: Feeder) -> tuple[Site, ...]:
-    """The sites that must hold the cap by themselves."""
+    """The sites that must hold the cap by themselves, at least while they have no signal."""
     if new.site_id:
         return tuple(site for site in feeder.sites if site.site_id == new.site_id)
-    is_split = new.branch_id and new.direction == "export"
-    return tuple(site for site in feeder.sites if is_split and site.branch_id == new.branch_id)
+    return tuple(s for s in feeder.sites if new.direction == "export" and new.branch_id in ("", s.branch_id))

@@ -38,6 +38,10 @@ from lowmere.learning.model import ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
 SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
+# The inverter's fallback is under the caps of this interval and the next, so a restart passes none. Any more
+# would cost sun, since an inverter with no timer is always held at its fallback.
+FALLBACK_INTERVALS = 2
+_ALL_TIME = range(2**31)
 
 
 class BatteryCommand(NamedTuple):
@@ -50,7 +54,7 @@ class BatteryCommand(NamedTuple):
     bounds: Bounds | None = None  # None if it could not plan
     is_tracked: bool = False  # whether the sample was believed, and counts in the interval's means
     solar_limit_kw: float | None = None  # the most that the panels may give; None with no export cap
-    solar_fallback_kw: float = 0.0  # the same, once this command has run out
+    solar_fallback_kw: float = math.inf  # the same, once this command has run out
 
     @property
     def setpoint_kw(self) -> float:
@@ -79,7 +83,7 @@ class BatteryController:
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
-        self._interval = 0  # of the last plan or turn
+        self._interval, self._knows_time = 0, True  # at the last plan or turn
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -152,7 +156,7 @@ class BatteryController:
     def export_share_kw(self) -> float | None:
         """What it may export with no lease; None with no export cap."""
         share = self._export_share()
-        return max(share.share_kw, share.needed_kw) if share else None
+        return share.kw if share else None
 
     @property
     def is_solar_asleep(self) -> bool:
@@ -160,8 +164,10 @@ class BatteryController:
         is_limited = self.can_curtail and not self.control_state["is_shadow"]
         return is_limited and self.inverter.is_asleep and self.export_share_kw is not None
 
-    def _export_share(self) -> ExportShare | None:
-        return export_share(self._trust, self._limits.outlook, self.can_curtail, self._interval)
+    def _export_share(self, intervals: int = 1) -> ExportShare | None:
+        """Under the lowest caps in so many intervals from now; or with no sure time, in any."""
+        during = range(self._interval, self._interval + intervals) if self._knows_time else _ALL_TIME
+        return export_share(self._trust, self._limits.outlook, self.can_curtail, self._interval, during)
 
     def _with_export_share(self, inputs: StepInputs) -> StepInputs:
         if not (share := self._export_share()):
@@ -186,9 +192,11 @@ class BatteryController:
     def turn(self, moment: Clocks, read: DeviceSample | Sample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
         sample = read if isinstance(read, Sample) else Sample.of(read, moment.uptime_s)
-        self._interval = int(moment.now_s // INTERVAL_S)
+        self._interval, self._knows_time = int(moment.now_s // INTERVAL_S), not clock_trouble
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
+        if later := self._export_share(FALLBACK_INTERVALS):
+            command = command._replace(solar_fallback_kw=later.kw)
         if (share_kw := self.export_share_kw) is None:
             return command
         limit_kw = float(self.control_state["solar_limit_kw"])
@@ -196,7 +204,7 @@ class BatteryController:
             limit_kw = limit_without_battery_kw(self.control_state, moment, sample, share_kw)
         elif not command.is_tracked or not sample.has_solar:
             limit_kw = self.control_state["solar_limit_kw"] = share_kw
-        return command._replace(solar_limit_kw=limit_kw, solar_fallback_kw=share_kw)
+        return command._replace(solar_limit_kw=limit_kw)
 
     def _decided(
         self, moment: Clocks, sample: Sample, command: BatteryCommand, found: list[Finding]

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw
 from lowmere.core.control.tracking import ControlSample
+from lowmere.core.grid.cap_schedule import lowest_during
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.export import SHARED, needed_share_of, share_of
@@ -23,16 +24,27 @@ class ExportShare(NamedTuple):
     needed_kw: float = 0.0  # what an import cap needs of it at this time of day, which comes first
     most_kw: float = math.inf  # under its site's own limit, which binds leases too
 
+    @property
+    def kw(self) -> float:
+        """The higher of its part and what is needed."""
+        return max(self.share_kw, self.needed_kw)
+
 
 def export_share(
-    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int
+    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int, during: range
 ) -> ExportShare | None:
-    """By its last outcome, however old, and the newest caps that it has `heard` of. None with no cap."""
+    """By its last outcome, however old, and the lowest caps that it has `heard` of `during` some intervals.
+
+    None with no cap.
+    """
     site = trust.site
     if not (site.curtails and (can_curtail or site.export_kw)):
         return None
-    share = _part_of_the_feeders(trust, heard, can_curtail, interval)
-    own_kw = heard.site_limit_kw(site.site_id, "export", interval, 1)[0] if heard else math.inf
+    heard_kw = heard.export_limit_at(during.start, len(during)) if heard else math.inf
+    share = _part_of_the_feeders(trust, heard_kw, can_curtail, interval)
+    own_kw = lowest_during(
+        heard.site_spans(site.site_id, "export") if heard else (), during.start, len(during)
+    )
     if own_kw == math.inf:
         return share
     most_kw = SHARED * float(own_kw)
@@ -40,7 +52,7 @@ def export_share(
 
 
 def _part_of_the_feeders(
-    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int
+    trust: Trust, heard_kw: float, can_curtail: bool, interval: int
 ) -> ExportShare | None:
     """Its share is 0 under a cap that is lower than the outcome dealt out, as a temporary one is.
 
@@ -48,7 +60,6 @@ def _part_of_the_feeders(
     been checked since an outcome that it missed.
     """
     outcome, site = trust.outcome, trust.site
-    heard_kw = heard.export_limit_at(interval) if heard else math.inf
     if not outcome or outcome.limit.export_share is None:
         may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
         return ExportShare() if may_be_capped else None

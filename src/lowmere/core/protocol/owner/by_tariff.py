@@ -13,12 +13,12 @@ def by_tariff(site_ids: Sequence[str], message: ToFarm) -> list[tuple[Sequence[s
         return [(site_ids, message)]
     if not ((outlook := message.outlook).other_tariffs or outlook.site_limits):
         return [(site_ids, message)]
-    everyone = frozenset(site_ids)
-    limited = everyone.intersection(each.site_id for each in outlook.site_limits or ())
+    everyone, limits = frozenset(site_ids), outlook.limits_by_farm()
+    limited = everyone.intersection(limits)
     groups = [everyone & members - limited for members, _ in outlook.other_tariffs]
     groups += [frozenset([site_id]) for site_id in sorted(limited)]
     return [
-        (farms, replace(message, outlook=outlook.for_farm(farms[0])))
+        (farms, replace(message, outlook=own.for_farm(farms[0])))
         for group in (everyone.difference(*groups), *groups)
-        if (farms := sorted(group))
+        if (farms := sorted(group)) and (own := replace(outlook, site_limits=limits.get(farms[0], ())))
     ]

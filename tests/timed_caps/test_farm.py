@@ -1,0 +1,66 @@
+"""A farm's program under its own timed limits, when its computer, its clock or its set-up fails it."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.protocol.messages import NewRoundInputs
+from tests.farm.rig import NOW, SITE, Rig
+from tests.open_bugs import still_open
+
+
+async def limited(folder, first, direction="export", shadow=False, can_curtail=True):
+    """A farm with a limit of 10 kW for an hour from interval `first`, and what its inverter is sent."""
+
+    async def limit_solar(limit_kw, fallback_kw, hold_s):
+        sent.append((limit_kw, fallback_kw))
+
+    rig, sent = Rig(folder, shadow=shadow), []
+    rig.can_curtail, rig.limit_solar = can_curtail, limit_solar
+    await rig.boot()
+    rig.publish(1)
+    client, own = (
+        rig.program.round_client,
+        SiteLimit(((SITE.site_id, 1.0),), direction, ((first, first + 4, 10),)),
+    )
+    client.hear(NewRoundInputs(replace(client.machine.limits.outlook, site_limits=(own,)), 2))
+    await rig.run(6)
+    return rig, sent
+
+
+async def test_an_inverter_falls_back_to_a_limit_that_is_about_to_begin_in_case_its_controller_stops(
+    tmp_path,
+):
+    _, sent = await limited(tmp_path, NOW + 1)
+    assert sent[-1] == (math.inf, pytest.approx(9.8))
+
+
+@still_open("an inverter with no timer would then be held at that limit until it began")
+async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path):
+    _, sent = await limited(tmp_path, NOW + 2)
+    assert sent[-1][1] <= 10
+
+
+async def test_a_farm_with_a_wrong_clock_keeps_to_its_lowest_limit_on_export(tmp_path):
+    rig, sent = await limited(tmp_path, NOW + 40)
+    assert sent[-1][0] == math.inf
+    rig.open(2, skew_s=600)
+    await rig.run(6)
+    assert "clock" in rig.program.loop.troubles and max(sent[-1]) <= 10
+
+
+@pytest.mark.parametrize(
+    ("direction", "set_up", "is_fault"),
+    [
+        ("import", {"shadow": True}, True),
+        ("export", {"shadow": True}, True),
+        ("export", {"can_curtail": False}, True),
+        ("import", {"can_curtail": False}, False),
+        ("export", {}, False),
+    ],
+)
+async def test_a_limit_that_nothing_will_hold_is_a_fault_beforehand(tmp_path, direction, set_up, is_fault):
+    rig, _ = await limited(tmp_path, NOW + 40, direction, **set_up)
+    assert ("limit" in rig.program._faults()) == is_fault
