@@ -40,6 +40,7 @@ from lowmere.core.control.tracking import (
     COVERED,
     DEMAND,
     DRAW,
+    FIGURE,
     INTERVAL,
     LATE_S,
     LOAD,
@@ -207,7 +208,7 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
     fuse_load_kw = load_kw if state.meter_sync_score < -LEAST_MOVE_KW else max(load_kw, shown_load_kw)
     connection_kw = min(
         _connection_room_kw(state, fuse_load_kw, bounds.import_kw),
-        max(bounds.import_kw - shown_load_kw, sample.setpoint_kw, 0.0),
+        max(bounds.import_kw - shown_load_kw - _unshown_rise_kw(state, sample), sample.setpoint_kw, 0.0),
     )
     draw_kw = min(
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
@@ -256,6 +257,16 @@ def _load_range_kw(state):  # type: ignore[no-untyped-def]
     for row in range(state.count):
         least_kw, most_kw = min(least_kw, state.recent[row, LOAD]), max(most_kw, state.recent[row, LOAD])
     return least_kw, most_kw
+
+
+@numba.njit(cache=True, inline="always")
+def _unshown_rise_kw(state, sample):  # type: ignore[no-untyped-def]
+    """The recent rise in the battery's power that a meter which is known to be late may not show yet."""
+    least_kw = sample.battery_kw
+    if state.meter_sync_score < -LEAST_MOVE_KW:
+        for row in range(state.count):
+            least_kw = min(least_kw, state.recent[row, FIGURE])
+    return sample.battery_kw - least_kw
 
 
 @numba.njit(cache=True)

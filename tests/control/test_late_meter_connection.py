@@ -1,0 +1,25 @@
+"""A meter that becomes late must not make the battery's own rise pass for room on the connection."""
+
+from pytest import approx
+
+from lowmere.core.control.planner import BatteryParams, Targets
+from lowmere.core.control.step import Bounds, StepInputs, step
+from lowmere.core.control.tracking import ControlSample, new_states
+
+LOAD_KW, IMPORT_KW, LATE_S = 27.0, 90.0, 8
+
+
+def battery_kw(now_s):
+    return -13.5 if now_s < 30 else 51.5 if now_s < 35 else IMPORT_KW - LOAD_KW
+
+
+def test_two_rises_in_a_row_behind_a_meter_that_has_become_late_keep_the_connection():
+    state = new_states(1)[0]
+    state["meter_sync_score"], state["grant_kw"] = 63.0, 65.0  # It has been prompt so far.
+    bounds, battery = Bounds(200.0, 200.0, import_kw=IMPORT_KW), BatteryParams(900.0, 65.0, 0.95, 0.0)
+    inputs, told_kw = StepInputs(Targets(from_grid_kwh=900.0), bounds, battery), []
+    for now_s in (*range(15, 43, 3), 42.1):
+        shown_kw = LOAD_KW + battery_kw(now_s - LATE_S) - battery_kw(now_s)
+        sample = ControlSample(float(now_s), shown_kw, 0.0, battery_kw(now_s), battery_kw(now_s + 5), 100.0)
+        told_kw.append(step(state, sample, inputs))
+    assert LOAD_KW + max(told_kw) == approx(IMPORT_KW)
