@@ -24,6 +24,10 @@ figures are frozen, it no longer also says that slow charging waits for the mete
 **One fault that the history made plain.** On harsh seed 107, five sound batteries were accused of ignoring their commands. After a pause of 216 s, the first command renewed a late battery's
 timer before its setpoint arrived, so it ran the old one for 5 s. The cross-check now allows for the setpoint that the device still held.
 
+**A meter that becomes late.** On harsh seed 215, two rises of the battery in a row made the load seem to have fallen for longer than the step remembers, and the farm drew 92 kW of 90.
+Behind a late meter, the battery's recent rise now counts against the connection before it may rise again. That seed still fails the checker later, by under 0.05 kW, since a rise in load
+that small is put down to lateness. Counting small rises too passed the seed, but made the setpoint swing by 1.2 kW in `test_steering.py`, so it was not kept.
+
 **Size.** Gone are `SampleWithoutSolar`, `knows_solar`, `has_unproved_figure`, `is_meter_doubted`, three flags of the control loop, and the cross-check's own commands and fault.
 `can_curtail` stays, since it is a setting. The source did not shrink: it grew by 350 lines, since the table, the names and their words are new, and the checks keep all their rules. The review expected 350 fewer.
 
