@@ -19,7 +19,8 @@ bound, and returns its name. `commands.py` is the one history of commands. A `Sa
 checks. So I also compared every command, fault, remark, live reading and record of 921 tests of faulty and sound farms. They are identical but for one remark in four tests: where both
 figures are frozen, it no longer also says that slow charging waits for the meter. `farm status` now gives the setpoint that was sent, where a late battery's grant ends early.
 
-**Speed.** The compiled step took 86 to 97 ns before and 88 to 100 ns after, in four alternate runs on a very busy machine. One run of an intermediate version took 140.
+**Speed.** In twelve alternate runs on a very busy machine, the compiled step took a median of 86 ns before (83 to 124) and 89 ns after (86 to 109), with the two fixes below. So it is about 3% slower.
+Single runs of the new step took up to 153. Whole studies were not timed.
 
 **One fault that the history made plain.** On harsh seed 107, five sound batteries were accused of ignoring their commands. After a pause of 216 s, the first command renewed a late battery's
 timer before its setpoint arrived, so it ran the old one for 5 s. The cross-check now allows for the setpoint that the device still held.
