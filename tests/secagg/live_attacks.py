@@ -10,8 +10,9 @@ import numpy as np
 
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import floors_kw
+from lowmere.core.protocol.live_sum.deals import RENEW_TICKS
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
-from lowmere.core.secagg.live.values import NOT_COUNTED, PlainSum, Ranges
+from lowmere.core.secagg.live.values import CARRY_TICKS, NOT_COUNTED, PlainSum, Ranges
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from tests.secagg.eavesdrop import Seen
 
@@ -55,10 +56,10 @@ class LiveView:
         sum_kw, ages = np.zeros(len(kw)), np.zeros(kw.shape, np.uint8)
         summing = following = PlainSum(ranges, self._seen.noise_kw, rng)
         for tick, now_kw in enumerate(kw):
-            now_kw, slot = now_kw.astype(float), tick % (EPOCH_TICKS - 24)
-            if slot == 0 or not carries:  # A new epoch takes over after three polls, and carries only those.
+            now_kw, slot = now_kw.astype(float), tick % (EPOCH_TICKS - RENEW_TICKS)
+            if slot == 0 or not carries:  # A new epoch takes over once it carries all that the old does.
                 following = PlainSum(ranges, self._seen.noise_kw, rng)
-            if slot == 2 or not carries:
+            if slot == CARRY_TICKS or not carries:
                 summing = following
             if following is not summing:
                 following.tick(tick, 0.0, now_kw)

@@ -257,6 +257,15 @@ def test_epochs_change_with_no_farm_dropped_while_farms_take_minutes_to_redial(r
     assert_exact(feeder)
 
 
+def test_a_renewal_drops_no_farm_that_is_being_carried():
+    feeder = running(ticks=EPOCH_TICKS - RENEW_TICKS - 4.5)
+    (first,), farm = feeder.epochs, feeder.others()[0]
+    farm.is_silent = True
+    feeder.after(15 * TICK_S, lambda: feeder.connect(farm))
+    assert NOT_COUNTED not in [each.age[farm.place] for each in feeder.run(25)]
+    assert feeder.epochs[0] is not first
+
+
 def test_a_takeover_between_two_epochs_goes_on_with_the_newer():
     feeder = running()
     feeder.follow(feeder.plan._replace(ranges=Ranges.of_draws([LOW_KW - 127] * 24, [HIGH_KW] * 24)))

@@ -9,7 +9,7 @@ from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Qua
 
 GRANT_LIFE_S = 30.0  # from a signal's issue, until no command that is sent rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
-SAMPLE_AGE_S = 3.0  # of the sample with which a farm answers a poll
+SAMPLE_AGE_S = 3.0  # of the sample that a farm reports in a tick
 MOST_RISE = 2.0  # times its kW: a battery can go from full discharge to full charge
 _KEPT = int((MAX_RESPONSE_S + GRANT_LIFE_S) / 2)  # increments: signals that give one are over 2 s apart
 

@@ -148,7 +148,7 @@ class SimulatedFarm:
         return hear(message)
 
     def _live_kw(self, uptime_s: float) -> tuple[float, float] | None:
-        """What it reports to a poll: the step's sample, or late in the step a fresh one.
+        """What it reports in a tick: the step's sample, or late in the step a fresh one.
 
         A real farm samples every few seconds, and the controller lets no older sample into the sum.
         """

@@ -9,7 +9,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
@@ -145,31 +144,19 @@ class Owner:
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.live_loop.inherit(self._clock.now_s(), last.loop)
             lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
-            self.signals = signals = SignalSender(
-                self.feeder_id,
-                self.fence,
-                self._own.key,
-                self.live_loop,
-                lease,
-                self._clock,
-                self.connections,
-                self.datagrams,
-            )
+            parts = self.live_loop, lease, self._clock, self.connections, self.datagrams
+            self.signals = signals = SignalSender(self.feeder_id, self.fence, self._own.key, *parts)
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._driver.count_at_takeover(machine, head))
                 await asyncio.wait([counting], timeout=COUNT_S)
                 self._count_clocks(machine)
                 self.machine = self.clock_check.machine = machine
                 self.loaded.set()
-                cluster = encode((self._own.replica_list, stored.gap.recovery_epoch, stored.gap.first_round))
-                self.live_sum.resume(
-                    lambda: self.is_upgraded, sum_record, cluster, self._own.replicas.majority
-                )
+                self.live_sum.resume(sum_record, self._log, self._own, stored.gap)
                 self.live_sum.begin(signals)
                 self._on_change()
                 tasks.create_task(self.live_sum.run())
-                tasks.create_task(self.live_sum.keep_stored(self._log.put_sum_record))
-                tasks.create_task(self.live_sum.absences.keep_stored(self._log.put_absences))
+                tasks.create_task(self.live_sum.keep_stored(self._log))
                 tasks.create_task(self._named.keep_stored())
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._driver.run(machine, counting))

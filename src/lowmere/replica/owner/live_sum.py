@@ -7,10 +7,11 @@ both: meters are asked for readings only while batteries are summed, and otherwi
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickToFarm
@@ -20,6 +21,7 @@ from lowmere.core.protocol.live_sum.polled.either import EitherSum
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.protocol.relay.messages import LiveFromRelay
+from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
@@ -27,6 +29,8 @@ from lowmere.replica.link.peer import Peer, ShareHolder
 from lowmere.replica.owner.absence_notices import AbsenceNotices
 from lowmere.replica.owner.signal_sender import SignalSender
 from lowmere.runtime.clock import Clock
+from lowmere.store.feeder_log import FeederLog
+from lowmere.store.recovery_marker import RecoveryMarker
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +52,7 @@ class LiveSum:
     ) -> None:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
         self._feeder_id, self._fence, self._clock, self._window = feeder_id, fence, clock, window
-        self.resume(lambda: False, SumRecord(), b"", 1)
+        self._start(lambda: False, 1, b"", SumRecord())
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
         # Sends a tick's message to these farms, and returns those that it must go to in their sessions.
@@ -64,10 +68,14 @@ class LiveSum:
         self._sleep: asyncio.Task[None] | None = None
         self._wake_s, self._logged_epoch = math.inf, -1
 
-    def resume(
-        self, is_upgraded: Callable[[], bool], record: SumRecord, cluster: bytes, majority: int
+    def resume(self, record: SumRecord, feeder_log: FeederLog, own: Credentials, gap: RecoveryMarker) -> None:
+        """Go on from the last owner's record, if it is of these replicas and this store. `begin` follows."""
+        cluster = encode((own.replica_list, gap.recovery_epoch, gap.first_round))
+        self._start(lambda: feeder_log.is_upgraded, own.replicas.majority, cluster, record)
+
+    def _start(
+        self, is_upgraded: Callable[[], bool], majority: int, cluster: bytes, record: SumRecord
     ) -> None:
-        """Go on from the last owner's record. Call it just before `begin`; the rest is as in `OwnerStart`."""
         first_tick = int(self._clock.now_s() // TICK_S)
         start = OwnerStart(self._feeder_id, self._fence, first_tick, majority, cluster, record)
         self.machine = EitherSum(start, self._clock.uptime_s(), self._window, is_upgraded, self._has_lease)
@@ -88,14 +96,16 @@ class LiveSum:
             finally:
                 self._sleep.cancel()
 
-    async def keep_stored(self, store: Callable[[SumRecord], Awaitable[None]]) -> NoReturn:
-        """Store the record of each epoch that is dealt, until cancelled. Its first tick waits for that."""
-        while True:
-            await self._is_unstored.wait()
-            await store(record := self.machine.carried.record())
-            self._is_unstored.clear()
-            self.machine.carried.stored(self._clock.uptime_s(), record)
-            self._flush()
+    async def keep_stored(self, feeder_log: FeederLog) -> NoReturn:
+        """Store absences and new epochs, until cancelled. An epoch's first tick waits for its record."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.absences.keep_stored(feeder_log.put_absences))
+            while True:
+                await self._is_unstored.wait()
+                await feeder_log.put_sum_record(record := self.machine.carried.record())
+                self._is_unstored.clear()
+                self.machine.carried.stored(self._clock.uptime_s(), record)
+                self._flush()
 
     @property
     def is_storing(self) -> bool:

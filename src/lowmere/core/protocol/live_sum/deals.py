@@ -15,11 +15,10 @@ from lowmere.core.protocol.live_sum.stocks import BATCH_WAIT_S
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM, draw_keepers
 from lowmere.core.secagg.live.aggregator import MOST_SPAN_KW
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, Seat, Terms
-from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S
+from lowmere.core.secagg.live.values import CARRY_TICKS, LATE_TICKS, NOT_COUNTED, TICK_S
 
 GATHER_S, GATHERED = 3.0, 0.9  # A deal waits this long for farms to connect, unless this part of them has.
 RENEW_TICKS = 60  # before an epoch's pads run out, the next is dealt; farms may need minutes to redial
-OVERLAP_TICKS = 3  # after its last farm was dealt to, a new epoch takes over with whichever have reported
 # Each deal costs every farm 18 KB. So one is earned every five minutes, and this many can be saved up.
 DEAL_EVERY_S, MOST_DEALS = 300.0, 4
 # Once those are spent, a failed epoch is replaced from a second budget, since no sum means no grants. It adds
@@ -190,13 +189,19 @@ class Deals(Generic[AnyEpoch]):
         return any(epoch.queue.undealt and not epoch.is_inherited for epoch in epochs)
 
     def _is_time_to_switch(self) -> bool:
+        """Whether the next epoch counts every farm that the old one does, or has waited for them in vain."""
         if len(self.epochs) < 2:
             return False
         (old, new), tick = self.epochs, self._presence.tick
-        is_overdue = tick >= max(new.queue.busy_tick, new.terms.first_tick) + OVERLAP_TICKS - 1
+        # A farm that is dropped shows its draw as a step. Only a renewal can wait for carried ones too.
+        oldest = CARRY_TICKS if self._is_ending(old) and new.plan is old.plan else LATE_TICKS
+        is_overdue = tick >= max(new.queue.busy_tick, new.terms.first_tick) + oldest
         if is_overdue or not old.terms.covers(tick) or self._has_failed(old):
             return True
-        return not ((old.ages(tick) <= LATE_TICKS) & (new.ages(tick) == NOT_COUNTED)).any()
+        return not ((old.ages(tick) <= oldest) & (new.ages(tick) == NOT_COUNTED)).any()
+
+    def _is_ending(self, epoch: AnyEpoch) -> bool:
+        return self._presence.tick >= epoch.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
 
     def _has_failed(self, epoch: AnyEpoch) -> bool:
         return epoch.keepers.have_failed(self._presence.is_there)
@@ -217,8 +222,7 @@ class Deals(Generic[AnyEpoch]):
         if not self.epochs:
             return True
         newest = self.epochs[-1]
-        is_ending = self._presence.tick >= newest.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
-        if is_ending or newest.plan is not self.plan or self._has_failed(newest):
+        if self._is_ending(newest) or newest.plan is not self.plan or self._has_failed(newest):
             return True
         if newest.is_inherited and newest.queue.undealt:
             return True

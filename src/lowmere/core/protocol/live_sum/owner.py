@@ -123,7 +123,7 @@ class OwnerLiveSum:
         self._count_ticks(now_s)
         self._presence.joined(Seat(card, ready.nonce), relay)
         if self._inheritance:
-            self._inheritance.greetings[card.site_id] = ready
+            self._inheritance.greet(card.site_id, ready)
         else:
             self._send_timing(now_s, [card.site_id])
         for epoch in self.deals.epochs:

@@ -67,8 +67,14 @@ class Inheritance:
         self.reports: dict[
             str, tuple[TickReport, float]
         ] = {}  # each farm's newest, and when it reached a relay
+        self._stocked: set[str] = set()  # the farms that have greeted us with tags
         self.due_s = self._replayed_s = now_s + REPLAY_S
         self._give_up_s = math.inf
+
+    def greet(self, site_id: str, ready: Ready) -> None:
+        """Keep a farm's greeting."""
+        self.greetings[site_id] = ready
+        (self._stocked.add if ready.tagged else self._stocked.discard)(site_id)
 
     def add_report(self, site_id: str, report: TickReport, at_s: float) -> None:
         """Keep a farm's report, unless it is a copy or is older."""
@@ -87,9 +93,7 @@ class Inheritance:
         if now_s < self._replayed_s:
             return False
         if len(self.greetings) >= MIN_SUM:
-            is_stocked = 2 * sum(bool(ready.tagged) for ready in self.greetings.values()) >= len(
-                self.greetings
-            )
+            is_stocked = 2 * len(self._stocked) >= len(self.greetings)
             self._give_up_s = min(self._give_up_s, now_s + SILENT_S if is_stocked else now_s)
         self.due_s = self._give_up_s
         return now_s >= self._give_up_s
