@@ -196,7 +196,7 @@ class OwnerLiveSum:
         if now_s >= self.deals.early_due_s or self._clock.tick < self._asked.last:
             self._clock = TickClock(max(self._clock.tick, self._asked.last) + 1, now_s)
             self._begin_tick()
-            self._send_timing(now_s, list(self._presence.answering().union(self._presence.connected)))
+            self._send_timing(now_s, sorted(self._presence.answering().union(self._presence.connected)))
         if now_s >= self._wait.due_s:
             self._close(now_s)
         if now_s >= self._repeat_due_s:
@@ -229,7 +229,7 @@ class OwnerLiveSum:
             self._wait.begin(self._clock.began_s + FIRST_WAIT_S, set(plan.site_ids))
         for site_id, (report, _) in inherited.reports.items():
             self._count_report(now_s, site_id, report)
-        self._send_timing(now_s, list(inherited.reports.keys() | inherited.greetings.keys()))
+        self._send_timing(now_s, sorted(inherited.reports.keys() | inherited.greetings.keys()))
         return True
 
     def _count_ticks(self, now_s: float) -> None:
