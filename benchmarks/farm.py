@@ -171,7 +171,7 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
         await farm.start(stack, server.farm_port)
     store = await stack.enter_async_context(replica.store())
     await persist(lambda _: put_tariff(store, tariff_days(fleet)))
-    await store_history(store, {fleet.feeders[0].feeder_id: given.farms}, time.time())
+    await store_history(store, replica.disk, {fleet.feeders[0].feeder_id: given.farms}, time.time())
     while time.time() < settings.epoch_s - IDLE_S - 0.5:
         for farm in watched:
             farm.weigh_with_compiler()

@@ -206,7 +206,9 @@ async def main(given: argparse.Namespace) -> None:
         fleet = dataclasses.replace(fleet, first_interval=first_interval)
         coop = Coop(folder, stack, fleet, given.processes)
         await persist(lambda _: put_tariff(coop.stores["a"], tariff_days(fleet)))
-        await store_history(coop.stores["a"], {coop.feeder.feeder_id: coop.farms}, time.time())
+        await store_history(
+            coop.stores["a"], coop.replicas["a"].disk, {coop.feeder.feeder_id: coop.farms}, time.time()
+        )
         if given.traffic:
             await measure_traffic(coop)
         await WallClock().sleep_until(coop.settings.epoch_s + BUSY_S / 3)

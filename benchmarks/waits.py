@@ -60,7 +60,7 @@ class Coop:
 
     async def _add_history(self, sizes: dict[str, int]) -> None:
         async with self.replicas[0].store() as store:
-            await store_history(store, sizes, time.time())
+            await store_history(store, self.replicas[0].disk, sizes, time.time())
 
     def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.options.lowmere, *arguments], capture_output=True, text=True)

@@ -46,7 +46,11 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         async with replica.store(TICK_S) as store:
             work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
             work += [_pause(run, replica)] if is_paused else []
-            work += [_fill_store(run, store, prices, sizes, records)] if prices and number == 0 else []
+            work += (
+                [_fill_store(run, store, replica.disk, prices, sizes, records)]
+                if prices and number == 0
+                else []
+            )
             if prices and number == 0 and run.plan.has_operator:
                 work.append(operate(run, replica, list(sizes.values()), records))
             async with asyncio.TaskGroup() as group:
@@ -63,10 +67,10 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
 
 
 async def _fill_store(
-    run: Run, store: Client, prices: list[Prices], sizes: dict[str, int], records: Records
+    run: Run, store: Client, disk: Path, prices: list[Prices], sizes: dict[str, int], records: Records
 ) -> None:
     await persist(lambda _: put_tariff(store, prices))
-    await store_history(store, sizes, run.start_s, run.plan.history_days)
+    await store_history(store, disk, sizes, run.start_s, run.plan.history_days)
     records.add("filled", time.time())
 
 

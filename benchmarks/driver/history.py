@@ -10,10 +10,11 @@ import hashlib
 import os
 from collections.abc import Iterator, Mapping
 from functools import partial
-from itertools import chain
+from pathlib import Path
 
 import numpy as np
 
+from benchmarks.driver.archive import archived
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
@@ -35,9 +36,18 @@ def history_bytes(farms: int, feeders: int, days: int) -> int:
 
 
 async def store_history(
-    client: Client, sizes: Mapping[str, int], now_s: float, days: int = MONTH_DAYS, *, is_audited: bool = True
+    client: Client,
+    disk: Path,
+    sizes: Mapping[str, int],
+    now_s: float,
+    days: int = MONTH_DAYS,
+    *,
+    is_audited: bool = True,
 ) -> None:
-    """Store the days before today, once the cluster is founded. `sizes` has each feeder's count of farms."""
+    """Store the days before today, once the cluster is founded. `sizes` has each feeder's count of farms.
+
+    `disk` is the data folder of the replica that `client` asks. The others fetch the old records from it.
+    """
 
     async def write(puts: list[Put]) -> None:
         await persist(lambda _: client.txn((), puts, deadline_s=WRITE_S))
@@ -45,13 +55,16 @@ async def store_history(
     while not (await persist(partial(client.txn, (), [Get(layout.SETTINGS)], ()))).items[0]:
         await asyncio.sleep(0.1)
     past = range(int(now_s // DAY_S) - days, int(now_s // DAY_S))
+    parts = [_rounds_and_draws({feeder_id: farms}, past) for feeder_id, farms in sizes.items()]
+    parts += [_audit_log(sizes, past)] if is_audited and past else []
     batch, size = [], 0
-    for put in chain(_rounds_and_draws(sizes, past), _audit_log(sizes, past) if is_audited and past else ()):
-        batch.append(put)
-        size += len(put.value)
-        if len(batch) == MOST_PUTS or size > MOST_BYTES:
-            await write(batch)
-            batch, size = [], 0
+    for part in parts:
+        for key, value in archived({put.key: put.value for put in part}, disk).items():
+            batch.append(Put(key, value))
+            size += len(value)
+            if len(batch) == MOST_PUTS or size > MOST_BYTES:
+                await write(batch)
+                batch, size = [], 0
     await write(batch)
 
 

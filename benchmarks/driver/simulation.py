@@ -17,9 +17,10 @@ class AgedSimulation(Simulation):
         self, stack: contextlib.AsyncExitStack, server: ControlServer, address: str
     ) -> LocalCluster:
         cluster = await super()._start_processes(stack, server, address)
+        first = cluster.replicas[0]
         sizes = {feeder.feeder_id: len(feeder.sites) for feeder in self._fleet.feeders}
         # `lowmere verify` would take an audit log's entries for changes in this run, and judge less.
         await store_history(
-            cluster.replicas[0].client, sizes, self._bootstrap.settings.epoch_s, is_audited=False
+            first.client, first.disk, sizes, self._bootstrap.settings.epoch_s, is_audited=False
         )
         return cluster

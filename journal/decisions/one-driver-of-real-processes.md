@@ -21,3 +21,8 @@ The two checks lost about 300 lines, and the shared parts have about 400. So it 
 
 - The check of operations binds its tokens, and runs replicas from copies of their folders, as on separate machines. Its record names a call's replica in `via`, in place of `url`. A replica that does not settle now ends the run.
 - Cutting a relay's port now drops its datagrams too.
+
+## How it was checked
+
+- The check of promises held with six kinds of fault. With a farm's save taken out of the product, it broke P7 and RND-4, and exited with 1.
+- One run of the check of operations, on 30 farms, had cases for every claim, and failed one: "shares in use do so after every disk is lost, too". Farms that were cut off kept shares from after the backup, 2.4 kW over the restored cap, until they connected again. That claim has no allowance for this, and was not changed.
