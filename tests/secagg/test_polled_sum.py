@@ -190,6 +190,7 @@ def test_the_present_kind_takes_over_with_no_tick_lost_once_replicas_and_farms_a
     feeder.is_upgraded = True
     assert not any(each.absent.any() for each in feeder.run(6 + phase))
     assert (feeder.deals, feeder.messages[old.site_id, "TickTiming"]) == (1, 0)
+    feeder.disconnect(old)
     old.is_old = False
     feeder.connect(old)
     assert not any(each.absent.any() for each in feeder.run(40))

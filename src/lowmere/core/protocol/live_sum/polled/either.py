@@ -39,7 +39,7 @@ class EitherSum:
         self._wanted, self._wanted_s = self._in_use, now_s
         self.plan: SumPlan | None = None
         self._old_farms: set[str] = set()  # that have sessions
-        self._old_left_s = -math.inf
+        self._old_left_s: dict[str, float] = {}  # when the others' ended, oldest first
         self.carried.may_ask = lambda: self._in_use is self.carried and may_ask()
         self.polled.may_ask = lambda: self._in_use is self.polled
 
@@ -71,6 +71,7 @@ class EitherSum:
 
     def joined(self, now_s: float, card: SignedMaskKey, ready: Ready, relay: str) -> None:
         """A farm has a new session, through this relay."""
+        self._old_left_s.pop(card.site_id, None)
         if ready.tagged is None:
             self._old_farms.add(card.site_id)
             self.carried.left(now_s, card.site_id)
@@ -85,7 +86,7 @@ class EitherSum:
         """A farm's session has ended."""
         if site_id in self._old_farms:
             self._old_farms.remove(site_id)
-            self._old_left_s = now_s
+            self._old_left_s[site_id] = now_s
         self.carried.left(now_s, site_id)
         self.polled.left(now_s, site_id)
 
@@ -120,7 +121,8 @@ class EitherSum:
         if not self._may_carry and self._is_upgraded():
             self._may_carry = True
             self.carried.retime(now_s)
-        has_old_farm = self._old_farms or now_s < self._old_left_s + SETTLED_S
+        left_s = next(reversed(self._old_left_s.values()), -math.inf)
+        has_old_farm = self._old_farms or now_s < left_s + SETTLED_S
         wanted = self.carried if self._may_carry and not has_old_farm else self.polled
         if wanted is not self._wanted:
             if wanted is self._in_use:
