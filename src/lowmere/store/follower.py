@@ -41,7 +41,7 @@ class StoreFollower:
     """Holds the store's lasting values. Create it inside a running event loop, and close it.
 
     `with_coming_votes` counts those that wait for the outside copies as stored. `on_awaited` is called at
-    each such vote, and at each change.
+    each such vote, at each change, and when the watch ends.
     """
 
     def __init__(
@@ -142,6 +142,7 @@ class StoreFollower:
 
     def _on_end(self, watch: asyncio.Task[None]) -> None:
         self._has_moved.set()
+        self._on_awaited()
         if not watch.cancelled():
             watch.exception()  # so that it is not logged
 
