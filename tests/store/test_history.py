@@ -33,6 +33,7 @@ from lowmere.store.client import Delete, Get, Put, StoreUnavailable, under
 from lowmere.store.divergence import has_lost, with_segments_opened
 from lowmere.store.draws import add_draws, read_draws
 from lowmere.store.feeder_log import Tip, count_evidence, read_evidence, withdraw_future_rounds
+from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import restore
 from lowmere.store.segments import Lacking, MissingHistory, SegmentFolder, lacking_in, segments_in, values_in
 from lowmere.store.versions import digests_in, pack_oldest
@@ -185,6 +186,13 @@ async def test_a_key_that_is_written_while_its_run_is_saved_is_not_deleted(coop,
     assert coop.store.items[key].value == b"new"
 
 
+async def test_a_key_whose_number_the_index_cannot_hold_takes_no_entry_with_it(coop):
+    entries = [each.key for each in coop.store._do(under(layout.CHANGES))]
+    coop.store.put(entries[0].partition("-")[0] + "00000-thief", b"junk")
+    await coop.sweep()
+    assert all(key in coop.store.items for key in entries) and "evidence" in kinds_moved(coop.store)
+
+
 @pytest.mark.parametrize("newest_first", [False, True])
 async def test_any_range_of_rounds_is_read_and_counted_as_before(coop, newest_first):
     await coop.live(4, step=3)
@@ -255,6 +263,10 @@ async def test_evidence_expires_by_recorded_rounds_and_its_files_only_once_they_
     assert disk.digests() == files > indexed
     for file in disk.path.glob("*/*/*"):
         os.utime(file, (0, 0))
+    coop.store.put(layout.GAP, encode(RecoveryMarker(restore_id="under way")))
+    await own._survey(coop.store, disk, False)
+    assert disk.digests() == files
+    coop.store.put(layout.GAP, encode(RecoveryMarker()))
     await own._survey(coop.store, disk, False)
     assert disk.digests() == indexed
 

@@ -28,7 +28,6 @@ from lowmere.store.client import (
     Item,
     Put,
     StoreUnavailable,
-    read_record,
     under,
     value_of,
 )
@@ -37,6 +36,7 @@ from lowmere.store.etcd.config import Peer
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import SupervisorClient
 from lowmere.store.pages import read_pages
+from lowmere.store.recovery_marker import marker_in
 from lowmere.store.segments import Lacking, MissingHistory, Segment, SegmentFolder, Source, segments_in
 from lowmere.store.upgrade import is_upgraded_in
 
@@ -47,7 +47,7 @@ DAY_S = 86_400.0
 CHECK_S = DAY_S  # between readings of every file
 RETRY_S = 10.0
 FETCH_S = 10.0  # for one replica, or the copy's storage, to give a segment
-_TROUBLE = StoreUnavailable, BadRequest, Malformed, OSError
+_TROUBLE = StoreUnavailable, BadRequest, Malformed, ValueError, OSError
 
 
 class History:
@@ -187,11 +187,14 @@ class History:
                 each for each in segments if not (folder.read(each) if reads_all else each.digest in present)
             ]
 
+        (gap,) = await client.read(Get(layout.GAP))
         async for page in read_pages(client, under(layout.SEGMENTS)):
             segments = segments_in(each.key for each in page.items[0])
             indexed.update(each.digest for each in segments)
             lacking += await in_daemon_thread(lacks, segments)
-        if indexed and (settings := await read_record(client, layout.SETTINGS, Settings)):
+        stored, gap_now = await client.read(Get(layout.SETTINGS), Get(layout.GAP))
+        is_whole = indexed and gap == gap_now and not marker_in(gap).is_restoring
+        if is_whole and (settings := value_of(stored, Settings, None)):
             # The index may be an old one, or a thief's, so a file must also be too old to be wanted.
             evidence_s = max(settings.evidence_rounds, Settings(0).evidence_rounds) * settings.round_s
             for kind, kept_s in ("evidence", evidence_s), ("draws", KEPT_DAYS * DAY_S):

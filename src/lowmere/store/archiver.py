@@ -49,10 +49,13 @@ def _whole_runs(keys: Sequence[str], size: int) -> Iterator[list[str]]:
 
 
 def segment_of(values: Mapping[str, bytes]) -> tuple[Segment, bytes]:
-    """The segment of one run's values, and its file's bytes."""
+    """The segment of one run's values, and its file's bytes. Raises ValueError."""
     series = series_of(next(iter(values)))
     numbers = digests_in(values).keys() if series.startswith("versions/") else list(map(number_of, values))
-    return Segment.of(series, min(numbers), max(numbers), values)
+    segment, data = Segment.of(series, min(numbers), max(numbers), values)
+    if segments_in([segment.key]) != [segment]:
+        raise ValueError(f"no key of the index can name {series} from {segment.first} to {segment.last}")
+    return segment, data
 
 
 def expired(index: Sequence[Segment], settings: Settings) -> list[Segment]:
