@@ -13,6 +13,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
+- 2027-01-10: [History leaves the store](history-leaves-the-store.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
 - 2027-01-10: [A replica's work follows what changed](many-feeders.md)
@@ -23,6 +24,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
+- 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
 - 2027-01-10: [One key says that every replica is upgraded](the-upgrade-gate.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)
 - 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
