@@ -145,7 +145,13 @@ class History:
                 await self._fill(client, folder, reads_all)
                 checked_s = time.monotonic() if reads_all else checked_s
             except _TROUBLE as error:
-                if isinstance(error, OSError) and told != (told := error.strerror or str(error)):
+                # The copy may be yet to be written. If it has gone, its own writer says so.
+                awaits_copy = folder is self._copy and isinstance(error, FileNotFoundError)
+                if (
+                    isinstance(error, OSError)
+                    and not awaits_copy
+                    and told != (told := error.strerror or str(error))
+                ):
                     log.error("can't keep history in %s: %s", folder.path, told)
                 await asyncio.sleep(RETRY_S)
 
