@@ -210,6 +210,12 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
         """The sites that have a controller, and so take part in rounds."""
         return tuple(site for site in self.sites if site.installed)
 
+    @cached_property
+    def connections_kw(self) -> tuple[float, float]:
+        """The most that all its sites can import together, and export."""
+        each_kw = [site.connection_kw for site in self.sites]
+        return sum(kw for kw, _ in each_kw), sum(kw for _, kw in each_kw)
+
     @property
     def farms_by_tariff(self) -> dict[str, int]:
         """For each tariff that a site is on, how many of its sites are installed."""

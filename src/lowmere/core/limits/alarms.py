@@ -32,12 +32,12 @@ def overloads(load_kw: Floats, load_alone: Terms, cap_kw: Floats, noise_kw: floa
 
 
 def withheld_overload(
-    farms: FarmBounds, withheld_kw: Floats, load_alone: Terms, cap_kw: Floats
+    farms: FarmBounds, unsummed_kw: Floats, checked: Bools, load_alone: Terms, cap_kw: Floats
 ) -> tuple[Alarm, ...]:
     """A notice if the load would fit but for what one checked farm has withheld, given as farm x slot."""
-    over_kw = load_alone.total_kw - cap_kw
-    spare_kw = (withheld_kw - over_kw).min(1)
-    if over_kw.max() <= 0 or spare_kw.max() < 0:
+    if (over_kw := load_alone.total_kw - cap_kw).max() <= 0:
+        return ()
+    if (spare_kw := (unsummed_kw * checked[:, None] - over_kw).min(1)).max() < 0:
         return ()
     text = (
         f"the load would fit but for the time that {farms.site_ids[spare_kw.argmax()]} left out of its "
@@ -78,7 +78,8 @@ def without_a_sum(load_alone: Terms, outlook: RoundInputs) -> tuple[Alarm, ...]:
 
 def beyond_connections(farms: FarmBounds) -> tuple[Alarm, ...]:
     """An alarm for each of the farms that declare most beyond their connections, and one for the rest."""
-    worst = [i for i in np.argsort(-farms.beyond_kw, kind="stable") if farms.is_over_listing[i]]
+    over = np.flatnonzero(farms.is_over_listing)
+    worst = over[np.argsort(-farms.beyond_kw[over], kind="stable")]
     texts = [
         f"{farms.site_ids[i]} reports a peak of {farms.import_kw[i] + farms.beyond_kw[i]:.0f} kW, beyond its "
         f"listed connection of {farms.import_kw[i]:.0f} kW. The excess is reserved for: check the roster"

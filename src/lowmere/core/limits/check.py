@@ -319,9 +319,7 @@ def _settled(
     result = _result(terms, sale.terms if sale else award_terms, cap_kw)
     if inside.any():
         raised = alarms.overloads(load_kw, check.load_alone, cap_kw, math.sqrt(totals) * noise_kw)
-        raised += alarms.withheld_overload(
-            farms, unsummed.each_kw * inside[:, None], check.load_alone, cap_kw
-        )
+        raised += alarms.withheld_overload(farms, unsummed.each_kw, inside, check.load_alone, cap_kw)
         raised += alarms.overstated_peaks(summed, farms, inside)
         if not unsummed.has_readings:
             result = replace(result, reason="no farm in the sum has a reading of the last week")

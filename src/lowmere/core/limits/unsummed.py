@@ -9,6 +9,7 @@ None of it starts a discharge. Arrays are by slot, or farm x slot.
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -23,9 +24,10 @@ from lowmere.core.limits.summed import Summed
 
 
 class Lacking(NamedTuple):
-    """The parts of each farm's week for which the sum's mean has no reading."""
+    """The parts of farms' weeks for which the sum's mean has no reading. Most lack none, and have no row."""
 
-    is_absent: Bools  # by farm. The other parts are then 0.
+    has_row: Bools  # by farm
+    is_absent: Bools  # by row. The other parts are then 0.
     withheld: Floats
     today: Floats  # the part of the week that was withheld since midnight
     lost: Floats  # beyond what is withheld
@@ -37,11 +39,15 @@ class Lacking(NamedTuple):
         cls, site_ids: Sequence[str], inside: Bools, gaps: Mapping[str, Gaps], state: CheckState, now: int
     ) -> "Lacking":
         """From what the farms that are `inside` the sum of interval `now` have told."""
+        own_gaps = (gaps.get(each, NO_GAPS) for each in site_ids)
+        has_row = ~inside | np.array([bool(own.withheld or own.unread) for own in own_gaps], bool)
+        site_ids, inside = list(compress(site_ids, has_row)), inside[has_row]
         told = [gaps.get(i, NO_GAPS) if is_in else NO_GAPS for i, is_in in zip(site_ids, inside, strict=True)]
         until = [state.lost_until(each, own.gap_end, now) for each, own in zip(site_ids, told, strict=True)]
         withheld = by_slot(each.withheld for each in told) / 255
         unread = by_slot(each.unread for each in told).clip(max=WEEK_DAYS)
         return cls(
+            has_row,
             ~inside,
             withheld,
             np.minimum(by_slot(each.today for each in told) / 255 / WEEK_DAYS, withheld),
@@ -52,7 +58,7 @@ class Lacking(NamedTuple):
 
     def among(self, farms: Bools) -> "Lacking":
         """The rows of some of the farms."""
-        return Lacking._make(each[farms] for each in self)
+        return Lacking._make([self.has_row[farms], *(each[farms[self.has_row]] for each in self[1:])])
 
 
 class Unsummed(NamedTuple):
@@ -71,10 +77,12 @@ def unsummed_load(
     farms: FarmBounds, lacking: Lacking, summed: Summed, last: LastSum | None, cap_kw: Floats
 ) -> Unsummed:
     """The reserve beside these farms' sum, given the `last` one before it."""
-    is_absent, import_kw, is_heard = lacking.is_absent[:, None], farms.import_kw[:, None], ~farms.is_unheard
+    rows, is_absent = lacking.has_row, lacking.is_absent[:, None]
+    import_kw, highest_kw = farms.import_kw[rows, None], farms.highest_kw[rows, None]
+    usual_kw, is_heard = farms.usual_kw[rows], ~farms.is_unheard[rows]
 
     def at_peaks_kw(part: Floats) -> Floats:
-        return np.minimum(part * farms.highest_kw[:, None], farms.usual_kw)
+        return np.minimum(part * highest_kw, usual_kw)
 
     # The summed days hold all that was withheld, unless it was beyond a connection.
     spare_kw = (summed.most_load_kw() + farms.beyond_kw.sum() - summed.load_kw).clip(0)
@@ -87,16 +95,18 @@ def unsummed_load(
 
     # An absent farm's new day may have replaced one with no load. A lost day is at its peak already.
     is_unread = is_absent | (lacking.withheld == 1)
-    rise_kw = np.where(is_unread, import_kw, (lacking.lost > 0) * (import_kw - farms.highest_kw[:, None]))
+    rise_kw = np.where(is_unread, import_kw, (lacking.lost > 0) * (import_kw - highest_kw))
     last_day_kw = np.minimum(rise_kw / WEEK_DAYS, import_kw - gone_kw)[is_heard]
     heard_kw = declared_kw + last_day_kw.max(0, initial=0, where=lacking.undeclared[is_heard])
     most_kw = declared_kw + last_day_kw.sum(0)
     if last:
         was_kw = unpack(last.load_kw)
         heard_kw = np.where(was_kw > cap_kw, (was_kw - summed.load_kw).clip(heard_kw, most_kw), heard_kw)
+    each_kw = np.zeros(farms.usual_kw.shape)
+    each_kw[rows] = withheld_kw + gone_kw
     return Unsummed(
-        bool((lacking.withheld[~lacking.is_absent] < 1).any()),
-        withheld_kw + gone_kw,
+        not rows.all() or bool((lacking.withheld[~lacking.is_absent] < 1).any()),
+        each_kw,
         reserved_kw[~is_heard].sum(0),
         declared_kw,
         heard_kw,

@@ -94,7 +94,7 @@ def _on_import(feeder: Feeder, merge_state: bytes, branch: Branch | None) -> Con
 
 def _possible_draw(feeder: Feeder) -> Bounded:
     """What a feeder can draw at all: its sites' connections, or if more, what any feeder can carry."""
-    sites_kw = np.reshape([site.connection_kw for site in feeder.sites], (-1, 2)).sum(0)
+    sites_kw = np.array(feeder.connections_kw, float)
     import_kw, export_kw = np.maximum((1 + feeder.losses) * sites_kw, MOST_DRAW * feeder.cap_kw).tolist()
     return Bounded(-export_kw, import_kw)
 

@@ -49,7 +49,7 @@ class FarmsSum:
         self._beyond_kw = most_beyond_kw(bounds, feeder)
         self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
         self._reserved: tuple[tuple[int, bytes], dict[str, float], Floats] | None = None  # It seldom changes.
-        connections_kw = sum(site.connection_kw[0] for site in feeder.sites) + float(bounds.beyond_kw.sum())
+        connections_kw = feeder.connections_kw[0] + float(bounds.beyond_kw.sum())
         self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
 
     def worst_draw(self, slot: int) -> WorstDraw:
