@@ -142,12 +142,15 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
     write_fleet(flat_fleet(), tmp_path / "fleet")
     Study(read_fleet(tmp_path / "fleet"), run := tmp_path / "run", StudyOptions(rounds=24, processes=1)).run()
     assert "On 1 feeder with no meter, this is the farms' live sum" in lowmere("report", run)
+    assert "--value-meters" in (run / "report.html").read_text()
+    said = lowmere("report", run, "--value-meters")
     html = (run / "report.html").read_text()
     assert "Guard against one false draw" in html and "a year</b>" in html
     found = examine(read_run(run))
     lifted_kw = found.lowmere.draw_kw + found.overstated_kw["floors_kw"] + found.overstated_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
-    assert 0 < found.meters_worth[2] < found.lowmere.optimum.sum() and "one meter" in html
+    worth = int(re.search(r"Two meters +would add ([\d,]+)", said)[1].replace(",", ""))
+    assert 0 < worth < found.lowmere.optimum.sum() and "With one meter" in html
 
 
 @pytest.mark.slow

@@ -167,7 +167,7 @@ def test_what_the_report_says_that_meters_would_add_is_what_a_study_with_them_ga
     fleet = research.generate_fleet(12, 8, seed=4)
     without = research.study(fleet, processes=1, out=tmp_path).score.saving
     gain = research.study(fleet, meters=True, processes=1).score.saving - without
-    worth = examine(read_run(tmp_path, fleet)).meters_worth
+    worth = examine(read_run(tmp_path, fleet)).with_meters_valued().meters_worth
     assert worth[2] == pytest.approx(gain, rel=0.1) and worth[1] != worth[2]
 
 

@@ -10,6 +10,7 @@ from typer.core import TyperGroup
 
 from lowmere.cli import meter_options
 from lowmere.cli.inputs import Insist, Timezone
+from lowmere.cli.progress import shown_progress
 
 LONG_DAYS = 60  # beyond which a study takes long enough to mention
 
@@ -121,7 +122,8 @@ def import_files(
     times, demands, imports, solars, exports = (tuple(each or ()) for each in given)
     how = header_row, unit, timezone, time_format, stamp and stamp == "end", insist
     files = ImportOptions(times, demands, imports, solars, exports, *how)
-    made = import_fleet(source, out, TrialOptions(start and start.date(), days, peak_kw, files))
+    with shown_progress("Meter file") as show:
+        made = import_fleet(source, out, TrialOptions(start and start.date(), days, peak_kw, files), show)
     for warning in made.warnings:
         typer.echo(f"Warning: {warning}", err=True)
     for line in made.summary:

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
-from lowmere.core.grid.site import MAX_AMOUNT
+from lowmere.cli.progress import shown_progress
+from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT
 from lowmere.errors import UserError
 from lowmere.runtime.files import write_atomically, writing
 
@@ -22,6 +23,12 @@ def report(
     battery_price: Annotated[
         float | None, typer.Option(help="For the payback: what a battery costs per kWh, installed.")
     ] = None,
+    # On, the report says what one meter and two would add to the saving. Off by default, since that takes
+    # two more studies, and no estimate came near. See journal/decisions/no-wait-for-a-second-study.md.
+    value_meters: Annotated[
+        bool,
+        typer.Option("--value-meters", help="Study the fleet again, to say what feeder meters would add."),
+    ] = False,
 ) -> None:
     """Score a run, and write it up as one HTML page and a picture."""
     from lowmere.lab.report.headlines import answers
@@ -29,17 +36,33 @@ def report(
     from lowmere.lab.report.plots import write_picture
     from lowmere.lab.report.run import read_run
     from lowmere.lab.report.score import examine
+    from lowmere.lab.report.with_meters import METERS_IN_WORDS
     from lowmere.lab.run.folder import fleet_of
 
     if battery_price is not None and not 0 < battery_price < MAX_AMOUNT:
         raise UserError(f"--battery-price is {battery_price:g}, but must be a price per kWh, above 0")
     found = examine(read_run(run, fleet_of(run, fleet) if fleet else None))
+
+    def write_page() -> None:
+        with writing(run):
+            write_atomically(run / "report.html", page(found, run.resolve().name, battery_price).encode())
+
+    write_page()
     with writing(run):
-        write_atomically(run / "report.html", page(found, run.resolve().name, battery_price).encode())
         write_picture(found, run / "report.png")
     for each in answers(found, battery_price):
         typer.echo(f"{each.question:<24}{each.answer}. {each.detail}")
     typer.echo(f"{'Report':<24}{run / 'report.html'}")
+    if value_meters:
+        with shown_progress("Round") as show:
+            found = found.with_meters_valued(show)
+        write_page()
+        hours = (found.settled.stop - found.settled.start) // INTERVALS_PER_HOUR
+        for count, worth in found.meters_worth.items():
+            added = found.run.fleet.money(worth)
+            typer.echo(f"{METERS_IN_WORDS[count].capitalize():<24}would add {added} in {hours:,} hours.")
+    elif found.reserves_kw:
+        typer.echo("To see what one feeder meter and two would add, give --value-meters.")
 
 
 def compare(
@@ -64,12 +87,9 @@ def compare(
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
 
-    def on_run(done: int, total: int) -> None:
-        if done % max(total // 8, 1) == 0:
-            typer.echo(f"Scored {done} of {total}", err=True)
-
     names = _listed(rules) if rules else rule_names()
-    runs = sweep.compare(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, on_run)
+    with shown_progress("Run") as show:
+        runs = sweep.compare(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, show)
     typer.echo(sweep.markdown(runs))
     with writing(out):
         sweep.write_comparison(runs, out)

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
+from lowmere.cli.progress import shown_progress
 
 if TYPE_CHECKING:
     from lowmere.lab.cluster.simulation import SimulationResult
@@ -128,20 +129,12 @@ def _run_with_progress(
     folder: "RunFolder",
     on_start: Callable[[], None] = lambda: None,
 ) -> T:
-    from rich.console import Console
-    from rich.progress import MofNCompleteColumn, Progress
-
-    console = Console(stderr=True, soft_wrap=True)  # An address must not be broken across lines.
-    columns = *Progress.get_default_columns(), MofNCompleteColumn()
-    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
-        bar = progress.add_task("Starting", total=total)
+    with shown_progress("Round") as show:
 
         def on_round(round: int) -> None:
             if not round:
                 on_start()
-            progress.update(bar, description="Rounds", completed=round)
-            if not console.is_terminal and round and round % max(total // 8, 1) == 0:
-                typer.echo(f"Round {round} of {total}", err=True)
+            show(round, total)
 
         with telling_what_is_left(folder):
             return run(on_round)

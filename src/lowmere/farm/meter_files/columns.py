@@ -94,16 +94,7 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
         return _MIDNIGHT.sub(" 24:00", text) if ends_its_date else text
 
     needs_every_part = len(main) > 1 and not _take_turns((cells for _, cells in body()), main)
-
-    def total(quantity: str, number: int, cells: list[str]) -> float:
-        parts = {column: reading(table, cells[column], units[column]) for column in found[quantity]}
-        for column, figure in parts.items():
-            rows.note_flow(quantity, number, figure, column)
-        is_lost = any(cells[column].lower() in LOST for column in main + found.get("export", []))
-        is_needed = needs_every_part and found[quantity] is main
-        figures = [each for each in parts.values() if each == each or is_needed]
-        return sum(figures) if figures and not is_lost else math.nan
-
+    total = _adder(table, rows, found, units, needs_every_part)
     time_of = TimeReader(lambda: (stamp(cells) for _, cells in body()), options.time_format)
     for number, cells in body():
         try:
@@ -126,6 +117,28 @@ def read_columns(table: Table, options: ImportOptions) -> MeterRows:
             raise unreadable(f"row {number}", error, hint) from None
     _refuse_other_zone(rows, stated_zone, given_zone)
     return rows
+
+
+def _adder(
+    table: Table, rows: MeterRows, found: Columns, units: dict[int, str], needs_every_part: bool
+) -> Callable[[str, int, list[str]], float]:
+    """A function that adds up a quantity's columns in one numbered row, and notes each in `rows`."""
+    main = found.get("demand") or found["import"]
+    metered = main + found.get("export", [])
+
+    def total(quantity: str, number: int, cells: list[str]) -> float:
+        figures = []
+        for column in found[quantity]:
+            figure = reading(table, cells[column], units[column])
+            rows.note_flow(quantity, number, figure, column)
+            if figure == figure or (needs_every_part and found[quantity] is main):
+                figures.append(figure)
+        for column in metered:
+            if cells[column].lower() in LOST:
+                return math.nan
+        return sum(figures) if figures else math.nan
+
+    return total
 
 
 def _lacks_export(names: list[str], found: Columns, is_used: Callable[[int], bool]) -> str:

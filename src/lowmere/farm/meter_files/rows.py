@@ -141,10 +141,11 @@ def unreadable(where: str, error: ValueError, hint: str = "") -> BadMeterFile:
 
 def reading(table: Table, text: str, unit: str) -> float:
     """A cell's figure, or NaN for a gap. Raises ValueError."""
-    if text.lower() in _GAPS or not text.strip(_DASHES):
-        return math.nan
-    if text.lower().endswith(f" {unit}"):
-        text = text[: -len(unit) - 1]
+    if not text[-1:].isdigit():
+        if text.lower() in _GAPS or not text.strip(_DASHES):
+            return math.nan
+        if text.lower().endswith(f" {unit}"):
+            text = text[: -len(unit) - 1]
     # Meters write kWh with three decimals, and watts with none.
     plain = table.number(text, else_decimal=unit[0] == "k")
     try:

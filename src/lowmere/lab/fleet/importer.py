@@ -24,13 +24,15 @@ from lowmere.lab.fleet.folder import HISTORY, FleetSettings, read_fleet, review_
 from lowmere.lab.fleet.local_times import state_offsets
 from lowmere.lab.fleet.meter_traces import (
     MeterTrace,
+    Progress,
     gap_notes,
     gap_warnings,
     meter_paths,
-    read_trace,
+    read_traces,
     refuse_unused_options,
 )
 from lowmere.lab.fleet.shares import suggest_shares
+from lowmere.lab.fleet.tariffs import check_tariff_files
 from lowmere.lab.fleet.traces import write_traces
 from lowmere.provision.review import KNOWN_SITE_COLUMNS, InputReview
 from lowmere.provision.rosters import LIMIT_COLUMNS, SITE_COLUMNS, read_rosters
@@ -74,7 +76,9 @@ class ImportedFleet(NamedTuple):
     warnings: list[str]
 
 
-def import_fleet(source: Path, out: Path, options: TrialOptions) -> ImportedFleet:
+def import_fleet(
+    source: Path, out: Path, options: TrialOptions, on_file: Progress = lambda done, total: None
+) -> ImportedFleet:
     """Writes the fleet folder `out`, whole or not at all. Raises UserError, naming a file in `source`."""
     if not source.is_dir():
         raise BadInput(f"{source}: is not a folder")
@@ -89,7 +93,7 @@ def import_fleet(source: Path, out: Path, options: TrialOptions) -> ImportedFlee
         with tempfile.TemporaryDirectory(prefix=".importing-", dir=out.parent) as scratch:
             (draft := Path(scratch, "fleet")).mkdir()
             try:
-                imported = _write_draft(source, draft, options)
+                imported = _write_draft(source, draft, options, on_file)
             except UserError as error:
                 raise BadInput(_in_terms_of(source, draft, str(error))) from None
             draft.rename(out)
@@ -103,7 +107,7 @@ def _in_terms_of(source: Path, draft: Path, message: str) -> str:
     return message.replace(str(draft), str(source))
 
 
-def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFleet:
+def _write_draft(source: Path, draft: Path, options: TrialOptions, on_file: Progress) -> ImportedFleet:
     """The draft is checked by the code that reads any fleet, so what is imported can be studied."""
     copied = [path for pattern in COPIED for path in source.glob(pattern) if path.is_file()]
     for path in copied:
@@ -130,7 +134,8 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions) -> ImportedFl
         for feeder in feeders
         for site in feeder.sites
     }
-    traces = {each: read_trace(paths[each], peaks_kw[each], options.files) for each in site_ids}
+    check_tariff_files(draft)  # before the long wait
+    traces = read_traces({each: (paths[each], peaks_kw[each]) for each in site_ids}, options.files, on_file)
     refuse_unused_options(source, traces)
     common = _common_span(list(traces.values()))
     span = _chosen_span(common, options)

@@ -1,8 +1,11 @@
 """Finding each farm's meter file for `lowmere fleet import`, and reading it as a trace."""
 
+import os
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +18,7 @@ from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.farm.meter_files.means import read_meter_file, tell_apart
 from lowmere.farm.meter_files.rows import ImportOptions
+from lowmere.lab.run.pool import process_pool
 from lowmere.runtime.tables.cells import BadInput, Row
 
 MANY_GAPS = 0.05  # of a farm's quarter-hours
@@ -22,6 +26,9 @@ MOST_YEARS = 10  # that a file may span
 # A meter at the grid connection shows no demand while the farm exports, and a controller takes that for a
 # dead meter. So this part of the export is added to both demand and solar, which leaves the draw as it was.
 SOLAR_USED = 0.5
+BYTES_A_CORE = 2**21  # of meter files, which take about a second to read
+
+Progress = Callable[[int, int], None]  # is told how many files have been read, and of how many
 
 
 class MeterTrace(NamedTuple):
@@ -82,6 +89,22 @@ def meter_paths(source: Path, rows: Sequence[Row], candidates: Sequence[Path]) -
 
 def _folded(name: str) -> str:
     return unicodedata.normalize("NFC", name).casefold()
+
+
+def read_traces(
+    files: Mapping[str, tuple[Path, float]], options: ImportOptions, on_file: Progress
+) -> dict[str, MeterTrace]:
+    """Each site's `read_trace`, given its file and peak, on all cores. The first bad file raises."""
+    paths, peaks_kw = zip(*files.values(), strict=True)
+    cores = min(len(os.sched_getaffinity(0)), sum(path.stat().st_size for path in paths) // BYTES_A_CORE + 1)
+    traces = {}
+    with process_pool(cores, "fork") if cores > 1 else nullcontext() as pool:
+        found = (pool.map if pool else map)(partial(read_trace, options=options), paths, peaks_kw)
+        for site_id, trace in zip(files, found, strict=True):
+            traces[site_id] = trace
+            if pool:
+                on_file(len(traces), len(files))
+    return traces
 
 
 def read_trace(path: Path, peak_kw: float, options: ImportOptions) -> MeterTrace:

@@ -31,13 +31,24 @@ def terms_files(folder: Path) -> dict[str, Path]:
     return files | ({MAIN_TARIFF: folder / "tariff.toml"} if (folder / "tariff.toml").exists() else {})
 
 
+def _tariff_files(folder: Path) -> tuple[Path, dict[str, Path]]:
+    path, files = folder / "tariff.csv", terms_files(folder)
+    if not path.exists() and not files:
+        raise BadInput(f"{path}: can't be read, since there is no such file; nor is there a tariff.toml")
+    return path, files
+
+
+def check_tariff_files(folder: Path) -> None:
+    """Raises BadInput if the folder has no tariff, or a repeating one that can't be read."""
+    for path in _tariff_files(folder)[1].values():
+        read_terms(path)
+
+
 def read_tariffs(
     folder: Path, tariff_ids: Collection[str], first: Mark, last: Mark
 ) -> tuple[dict[str, Tariff], str]:
     """The tariffs that the sites name, over the traces from `first` to `last`; and their currency."""
-    path, files = folder / "tariff.csv", terms_files(folder)
-    if not path.exists() and not files:
-        raise BadInput(f"{path}: can't be read, since there is no such file; nor is there a tariff.toml")
+    path, files = _tariff_files(folder)
     dated, usual_price, currency = read_tariff(path) if path.exists() else TariffFile({})
     if len(dated) <= 1 and len(tariff_ids) == 1 and MAIN_TARIFF in (*dated, *tariff_ids) and not files:
         dated = dict.fromkeys(

@@ -182,7 +182,7 @@ def _reserves_section(found: Findings) -> Iterable[str]:
         yield "<p>It takes a run of a day or more to say when they would pay.</p>"
         return
     if not found.meters_worth:
-        yield "<p>To value them, study the fleet with them.</p>"
+        yield "<p>To value them, give <code>lowmere report</code> the option <code>--value-meters</code>.</p>"
     for count, worth in found.meters_worth.items():
         meters, yearly = METERS_IN_WORDS[count], escape(money(worth * 365 * 24 / hours))
         if worth <= 0:

@@ -3,8 +3,8 @@
 Breaches and savings count over the whole run, and the optimum over the span that `scored` gives.
 """
 
-from dataclasses import dataclass
-from functools import cached_property
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -85,6 +85,8 @@ class Findings:
     uncoordinated: Powers
     reserves_kw: dict[str, Floats]  # by name: feeder x interval
     overstated_kw: dict[str, Floats]  # likewise: what the measured draw has in it beyond the farms' own
+    # What one meter on each feeder, and two, would add in the `settled` span; empty unless asked for.
+    meters_worth: Mapping[int, float] = field(default_factory=dict)
 
     @property
     def settled(self) -> slice:
@@ -92,11 +94,10 @@ class Findings:
         days = self.accounts.intervals // DAY
         return slice(DAY, days * DAY) if days > 1 else slice(0, self.accounts.intervals)
 
-    @cached_property
-    def meters_worth(self) -> dict[int, float]:
-        """What one meter on each feeder, and two, would add in the `settled` span. Each takes a study."""
-        counts = (2,) if all(each.metered for each in self.run.fleet.feeders) else (1, 2)
-        return meters_worth(self.run, self.settled, counts) if self.reserves_kw else {}
+    def with_meters_valued(self, on_round: Callable[[int, int], None] = lambda *_: None) -> "Findings":
+        """These findings with `meters_worth`, which takes a study for each number of meters."""
+        worth = meters_worth(self.run, self.settled, on_round) if self.reserves_kw else {}
+        return replace(self, meters_worth=worth)
 
     @property
     def times(self) -> NDArray[np.datetime64]:
