@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lowmere.client.connection import Connection, Connector
+from lowmere.runtime.pki.websocket import DialProgress
 
 # A busy replica shakes hands in turn, and a line may be slow, so an address's first dial keeps its place.
 MAX_CONNECT_S = 120.0
-# But its packets may have been lost, and TCP resends ever more slowly. So after a while, short dials are made
-# beside it. These are multiples of the farm's patience.
+# But its first packets may have been lost, and TCP resends ever more slowly. So after a while, short dials
+# are made beside it, unless it has reached the replica. These are multiples of the farm's patience.
 REDIAL_AFTER, REDIAL_FOR = 4, 2
 
 
@@ -22,6 +23,8 @@ class Dial:
     began_s: float
     task: asyncio.Task[None] | None = None
     connection: Connection | None = None  # once the handshake is over
+    took_s: float = 0.0  # until then
+    progress: DialProgress = field(default_factory=DialProgress)
 
     def close(self) -> None:
         """Give up the attempt, or hang up."""
@@ -45,12 +48,14 @@ class Dials:
     def start(self, address: str, patience_s: float) -> bool:
         """Dial an address, unless enough is under way there. Returns whether it did."""
         now_s = asyncio.get_running_loop().time()
-        began_s = [dial.began_s for dial in self._dials if dial.address == address]
-        if len(began_s) > 1 or (began_s and now_s < began_s[0] + REDIAL_AFTER * patience_s):
+        earlier = [dial for dial in self._dials if dial.address == address]
+        if len(earlier) > 1 or any(
+            dial.progress.has_reached or now_s < dial.began_s + REDIAL_AFTER * patience_s for dial in earlier
+        ):
             return False
         self._dials.append(dial := Dial(address, now_s))
         dial.task = asyncio.create_task(
-            self._hold(dial, REDIAL_FOR * patience_s if began_s else MAX_CONNECT_S)
+            self._hold(dial, REDIAL_FOR * patience_s if earlier else MAX_CONNECT_S)
         )
         return True
 
@@ -77,9 +82,11 @@ class Dials:
             self._dials.pop().close()
 
     async def _hold(self, dial: Dial, wait_s: float) -> None:
+        dial.progress.watch()
         try:
             async with asyncio.timeout(wait_s) as deadline, self._connect(dial.address) as dial.connection:
                 deadline.reschedule(None)
+                dial.took_s = asyncio.get_running_loop().time() - dial.began_s
                 self._news.set()
                 await asyncio.Future()
         except OSError as error:

@@ -88,6 +88,11 @@ class Session:
         """Whether the relay of the present connection takes datagrams."""
         return bool(self._connection and self._connection.datagrams)
 
+    @property
+    def is_slow(self) -> bool:
+        """Whether the line or the replica seems too busy for work that can wait."""
+        return self._limits.is_slow(_now_s())
+
     def report(self, report: messages.HealthReport) -> None:
         """Tell the owner of this if it is news, and tell every later owner too."""
         if report != self._report:
@@ -158,6 +163,7 @@ class Session:
             self._dial_next()
             await self._dials.wait(STAGGER * self._limits.patience_s, ends_at_failure=True)
         if (dial := self._dials.take()) and dial.connection:
+            self._limits.shook_hands(_now_s(), dial.took_s)
             try:
                 await self._converse(dial.address, dial.connection)
             except NewerFormat as error:

@@ -19,6 +19,7 @@ LATE_S, LATE = 1.0, 0.2
 PING_BACKOFF = 1.2  # Each ping that brings only its answer makes the next one wait this much longer.
 # In multiples of the time that the last ping took: the least time until the next, and for its answer.
 REST_TRIPS, ANSWER_TRIPS = 50, 4
+ANSWER_HANDSHAKES = 2  # for an answer, in multiples of the time that a recent handshake took
 GREETING_WAIT = 8  # for an owner's welcome, in multiples of the patience
 LONGEST_WAIT_S = 120.0
 
@@ -36,11 +37,21 @@ class SilenceLimits:
         self._signalled_s = self._owed_s = -math.inf  # when a tick last came, and a message was last due
         self._pings = 0  # since anything but their answers came
         self._pinged_s, self._is_answered, self._trip_s = -math.inf, True, 0.0  # of the last ping
+        self._handshake_s, self._shook_s = 0.0, -math.inf
         self._stretch = 1.0  # of every wait. The silence may be our own slow line, busy with a long message.
 
     def set_patience(self, patience_s: float) -> None:
         """Go by an owner's figure, within bounds."""
         self.patience_s = min(max(patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
+
+    def shook_hands(self, now_s: float, took_s: float) -> None:
+        """Note how long a handshake took. On a link that is full, an answer takes about as long."""
+        self._handshake_s, self._shook_s = took_s, now_s
+
+    def is_slow(self, now_s: float) -> bool:
+        """Whether the last ping, or a recent handshake, took longer than a message may be late."""
+        is_recent = now_s < self._shook_s + LONGEST_WAIT_S
+        return max(self._trip_s, is_recent * self._handshake_s) > LATE_S
 
     def connected(self, now_s: float) -> None:
         """Note a new connection."""
@@ -82,4 +93,6 @@ class SilenceLimits:
         answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
         rested_s = self._pinged_s + min(REST_TRIPS * self._trip_s, 2 * self.patience_s)
         answer_s = max(answer_s * self._stretch, min(ANSWER_TRIPS * self._trip_s, self.patience_s))
+        if now_s < self._shook_s + LONGEST_WAIT_S:
+            answer_s = max(answer_s, ANSWER_HANDSHAKES * self._handshake_s)
         return max(silence_s, rested_s - self.heard_s), min(answer_s, LONGEST_WAIT_S)

@@ -109,7 +109,7 @@ class TickClient:
                 if address not in self.keys.by_address
                 and now_s > asked_s.get(address, -math.inf) + FETCH_AGAIN_S
             ]
-            if missing and self._session.owner and self.is_answered:
+            if missing and self._session.owner and self.is_answered and not self._session.is_slow:
                 asked_s[address := chance.choice(missing)] = now_s
                 await self._visit(address)
 

@@ -9,8 +9,9 @@ import resource
 import socket
 import ssl
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
+from itertools import islice
 from typing import Any, NoReturn
 
 from lowmere.runtime.pki.authority import fingerprint
@@ -24,6 +25,9 @@ BATCH_S = 0.02  # the longest wait between batches, however busy we are
 PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
+# While most handshakes that finish are slow, the link is full, and more at once would finish no sooner. Then
+# only as many may be young as have finished in the last SLOW_S, or FEWEST_HANDSHAKES.
+SLOW_S, YOUNG_S, FEWEST_HANDSHAKES, JUDGED_HANDSHAKES = 1.0, 4.0, 4, 9
 CROWDED_HANDSHAKE_S = 2.0  # for the address with the most handshakes, while others wait for room
 MAX_WAITING = 16384
 CONNECTIONS_PER_FARM = 4  # counted by key: a revoked certificate has the name of a farm that joined again
@@ -101,6 +105,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         self._tls, self._http, self._on_excess = tls, http, on_excess
         self._started, self._unproven, self._most_waiting = 0, _Unproven(), most_waiting
         self._is_registered = is_registered
+        self._finished: deque[tuple[float, bool]] = deque(maxlen=MAX_HANDSHAKES)  # when, and whether slowly
 
     def peers(self) -> int:
         """How many keys have a connection."""
@@ -135,12 +140,22 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
             await _wait_for_idle_loop()
             while handshake_backlog() > HANDSHAKES_PER_BATCH:
                 await asyncio.sleep(PROBE_S)
+        while self._is_link_full():
+            await asyncio.sleep(BATCH_S)
         while len(self._anonymous) >= MAX_HANDSHAKES:
             if slow := self._must_make_way():
                 self._close(slow)
             else:
                 await asyncio.sleep(BATCH_S)
         self._queue.drop_abandoned()  # A farm that waits dials other relays too, and keeps only the first.
+
+    def _is_link_full(self) -> bool:
+        """Only handshakes that finish are evidence, so no outsider can slow the others by stalling."""
+        now_s, last = time.monotonic(), islice(reversed(self._finished), JUDGED_HANDSHAKES)
+        if 2 * sum(is_slow and now_s < at_s + HANDSHAKE_S for at_s, is_slow in last) < JUDGED_HANDSHAKES:
+            return False
+        young = sum(now_s < each.began_s + YOUNG_S for each in self._anonymous.values())
+        return young >= max(sum(now_s < at_s + SLOW_S for at_s, _ in self._finished), FEWEST_HANDSHAKES)
 
     def _must_make_way(self) -> InboundConnection | None:
         """A slow handshake of the busiest address, if another would use its place better.
@@ -171,6 +186,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
             self._close(connection)
             return
+        self._finished.append((now_s := time.monotonic(), now_s > connection.began_s + SLOW_S))
         if self._identify(connection, holder):
             self._on_excess(*holder)
         if self._is_registered(*holder):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
@@ -23,11 +24,13 @@ from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
-from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
+from lowmere.runtime.pki.websocket import DialProgress, open_websocket, receive_bytes
 
 log = logging.getLogger(__name__)
 
-CONNECT_S = 5.0  # A relay lets addresses take turns, so few farms are ahead of us.
+CONNECT_S = 5.0  # for TCP
+HANDSHAKE_S = 60.0  # A relay lets addresses take turns, but the link may be full.
+BACK_WITHIN_S = 30.0  # A relay that is linked again so soon may only have been slow.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.05, 0.5
 
 # Opens a link to the relay at an address, or raises OSError. A simulation can give its own.
@@ -51,6 +54,23 @@ def relay_connector(config: ReplicaConfig, index: int, kept: ReplicaListCache) -
             yield Wire(websocket.send_bytes, partial(receive_bytes, websocket))
 
     return connect
+
+
+@contextlib.asynccontextmanager
+async def _connect_timeout() -> AsyncIterator[None]:
+    """Raises TimeoutError after CONNECT_S, or after HANDSHAKE_S if the relay has been reached by then."""
+
+    def give_up_unless_reached() -> None:
+        if not (progress.has_reached or deadline.expired()):
+            deadline.reschedule(0)
+
+    (progress := DialProgress()).watch()
+    async with asyncio.timeout(HANDSHAKE_S) as deadline:
+        looking = asyncio.get_running_loop().call_later(CONNECT_S, give_up_unless_reached)
+        try:
+            yield
+        finally:
+            looking.cancel()
 
 
 @dataclass(eq=False)
@@ -133,17 +153,18 @@ class RelayLinks:
                 task.cancel()
 
     async def _keep_linked(self, address: str, replica: str) -> None:
-        retry_s, loop = FIRST_RETRY_S, asyncio.get_running_loop()
+        retry_s, lost_s, loop = FIRST_RETRY_S, -math.inf, asyncio.get_running_loop()
         while True:
             dialled_s = loop.time()
             with contextlib.suppress(OSError):
-                async with asyncio.timeout(CONNECT_S) as deadline, self._connect(address) as stream:
-                    deadline.reschedule(None)
-                    await self._serve(
-                        _LinkedRelay(
-                            replica, f"{replica}/{next(self._numbers)}", Link(stream, self._claims.beat_s)
-                        )
-                    )
+                async with contextlib.AsyncExitStack() as stack:
+                    async with _connect_timeout():
+                        stream = await stack.enter_async_context(self._connect(address))
+                    link = Link(stream, self._claims.beat_s)
+                    if loop.time() < lost_s + BACK_WITHIN_S:
+                        link.note_silence()
+                    await self._serve(_LinkedRelay(replica, f"{replica}/{next(self._numbers)}", link))
+                    lost_s = loop.time()
                     log.info("lost the link to the relay at %s", address)
             if loop.time() > dialled_s + LONGEST_RETRY_S:
                 retry_s = FIRST_RETRY_S

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import random
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import asynccontextmanager
-from typing import TYPE_CHECKING, NoReturn, cast
+from contextvars import ContextVar
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 import aiohttp
 
@@ -18,6 +20,26 @@ if TYPE_CHECKING:
     from aiohttp.web import WebSocketResponse
 
 ASK_S = 30.0
+_progress: ContextVar["DialProgress | None"] = ContextVar("progress", default=None)
+
+
+class DialProgress:
+    """Tells a server that is only slow from one that can't be reached."""
+
+    def __init__(self) -> None:
+        self.sockets: list[socket.socket] = []
+
+    def watch(self) -> None:
+        """Follow the WebSockets that the present task opens from now on."""
+        _progress.set(self)
+
+    @property
+    def has_reached(self) -> bool:
+        """Whether TCP has connected. More dials would then only slow the server or the line further."""
+        for opened in self.sockets:
+            with contextlib.suppress(OSError):
+                return bool(opened.getpeername())
+        return False
 
 
 @asynccontextmanager
@@ -44,7 +66,7 @@ async def open_websocket(
 
     # Closing the session drops the socket at once. A polite goodbye would wait on a paused replica.
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(resolver=RemoteResolver()),
+        connector=aiohttp.TCPConnector(resolver=RemoteResolver(), socket_factory=_new_socket),
         timeout=aiohttp.ClientTimeout(),
         middlewares=[remember],
         response_class=KeyedResponse,
@@ -62,6 +84,13 @@ async def open_websocket(
             if on_answer:
                 on_answer(responses[-1])
             yield websocket
+
+
+def _new_socket(found: tuple[Any, ...]) -> socket.socket:
+    opened = socket.socket(*found[:3])
+    if progress := _progress.get():
+        progress.sockets.append(opened)
+    return opened
 
 
 @contextlib.contextmanager

@@ -9,11 +9,18 @@ from collections import deque
 from typing import Protocol
 
 QUEUE_S = 0.5
-LEAST_WINDOW = 256  # stocks that may be awaited, however slowly they come
+# Stocks that may be awaited, however slowly they come: these, or the parts that the feeders in line ask for,
+# up to a limit. The second keeps a large cluster going whose farms take longer than QUEUE_S to answer.
+LEAST_WINDOW, LARGEST_START = 2, 256
+FARMS_PER_STOCK = 64  # of a feeder, for each that it asks for
 
 
 class Dealer(Protocol):
     """One feeder's live sum."""
+
+    @property
+    def least_window(self) -> float:
+        """How many stocks it would await at once, before any has come."""
 
     def awaited_stocks(self, now_s: float) -> int:
         """How many stocks it has asked for, and still expects."""
@@ -39,7 +46,8 @@ class DealWindow:
         while self._came_s and not now_s - QUEUE_S <= self._came_s[0] <= now_s:
             self._came_s.popleft()
         awaited = {each: each.awaited_stocks(now_s) for each in self._dealers}
-        room = max(LEAST_WINDOW, len(self._came_s)) - sum(awaited.values())
+        start = int(min(sum(each.least_window for each in self._dealers), LARGEST_START))
+        room = max(LEAST_WINDOW, start, len(self._came_s)) - sum(awaited.values())
         for each, count in awaited.items():
             if room <= 0:
                 return

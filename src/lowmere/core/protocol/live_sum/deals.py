@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from lowmere.core.protocol.live_sum.deal_window import QUEUE_S, DealWindow
+from lowmere.core.protocol.live_sum.deal_window import FARMS_PER_STOCK, QUEUE_S, DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.messages import Ready
 from lowmere.core.protocol.live_sum.plan import SumPlan
@@ -86,6 +86,7 @@ class Deals(Generic[AnyEpoch]):
         """`name` is the feeder's id and the owner's fence."""
         self._name, self._presence, self._window, self._new_epoch = name, presence, window, new_epoch
         self.on_sent: Callable[[], None] = lambda: None  # Another feeder's call can make room for our deals.
+        self.farms_per_stock = FARMS_PER_STOCK
         self.plan: SumPlan | None = None
         self.epochs: list[AnyEpoch] = []  # the one in use, and perhaps one that is to follow it
         self.count, self.budget = 0, DealBudget(now_s)
@@ -164,6 +165,11 @@ class Deals(Generic[AnyEpoch]):
         return self.epochs[0].ask(self._presence.tick, taken_s)
 
     # For the window.
+
+    @property
+    def least_window(self) -> float:
+        """How many stocks it would await at once, before any has come."""
+        return len(self.plan.site_ids) / self.farms_per_stock if self.plan else 0.0
 
     def awaited_stocks(self, now_s: float) -> int:
         """How many stocks it has asked for, and still expects."""

@@ -42,6 +42,7 @@ class PolledSum:
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._new_epoch)
+        self.deals.farms_per_stock = 1  # Each takeover deals again, and every grant waits for that.
         self._polled_s, self._polled_farms = -math.inf, 0  # that had stocks at the last poll
         self._catch_up_until_s = -math.inf
         self._promised: set[str] = set()  # They reported in time, and will send the next report unasked.

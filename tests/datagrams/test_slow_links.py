@@ -1,0 +1,71 @@
+"""A link that is full is not taken for a failure, since the redials would keep it full."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from lowmere.client.connection import dialler
+from lowmere.client.dials import REDIAL_AFTER, Dials
+from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
+from lowmere.core.live.regulator import PERIOD_S
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.link.batches import SILENT_BEATS, SLOW_BEATS, Link, Wire
+from lowmere.runtime.pki.tls import trusting
+from tests.secagg.live_rig import Feeder
+from tests.secagg.test_live_overload import share_one_link
+
+
+async def outlives_s(gaps_s: list[float], *, is_made_again: bool = False) -> float:
+    """For how long a link with beats of 1 s lasts in silence, after hearing its peer at these gaps."""
+    loop, heard_s = asyncio.get_running_loop(), []
+
+    async def receive() -> bytes:
+        heard_s.append(loop.time())
+        await (asyncio.sleep(gaps_s.pop(0)) if gaps_s else asyncio.Future())
+        return encode([])
+
+    link = Link(Wire(lambda data: asyncio.sleep(0), receive), beat_s=1.0)
+    if is_made_again:
+        link.note_silence()
+    await link.run(print)
+    assert not gaps_s
+    return loop.time() - heard_s[-1]
+
+
+async def test_a_link_that_has_outlived_a_silence_outlives_longer_ones_until_it_has_long_been_quick():
+    assert await outlives_s([0.9] * 20) <= SILENT_BEATS + 1
+    assert await outlives_s([3.9, 10, 25]) > 25
+    assert await outlives_s([10], is_made_again=True) > 10
+    assert await outlives_s([3.9] + [0.9] * 4 * SLOW_BEATS) <= SILENT_BEATS + 1
+
+
+@pytest.mark.parametrize("is_reached", [True, False])
+async def test_a_farm_dials_an_address_again_only_if_its_first_dial_has_not_reached_it(is_reached):
+    with socket.create_server(("127.0.0.1", 0)) as stalled:
+        connect = dialler(trusting(None)) if is_reached else hanging
+        dials, address = Dials(connect, print), f"127.0.0.1:{stalled.getsockname()[1]}"
+        assert dials.start(address, 1.0)
+        await asyncio.sleep(REDIAL_AFTER + 1)
+        assert dials.start(address, 1.0) != is_reached
+        dials.close()
+        await asyncio.sleep(1)
+
+
+@contextlib.asynccontextmanager
+async def hanging(address: str):
+    yield await asyncio.Future()
+
+
+def test_after_a_slow_handshake_a_ping_has_longer_to_be_answered_but_not_for_good():
+    limits = SilenceLimits(5.0)
+    limits.shook_hands(0.0, took_s=8.0)
+    assert limits.is_slow(1.0) and limits.waits_s(1.0, True)[1] == 16
+    assert not limits.is_slow(LONGEST_WAIT_S) and limits.waits_s(LONGEST_WAIT_S, True)[1] == 2
+
+
+def test_a_cold_start_on_a_slow_link_holds_up_no_reply_for_a_whole_tick():
+    waits_s = share_one_link(feeder := Feeder(60), stocks_per_s=3)
+    feeder.run(3)
+    assert max(waits_s) < PERIOD_S
