@@ -50,8 +50,10 @@ class SilenceLimits:
 
     def is_slow(self, now_s: float) -> bool:
         """Whether the last ping, or a recent handshake, took longer than a message may be late."""
-        is_recent = now_s < self._shook_s + LONGEST_WAIT_S
-        return max(self._trip_s, is_recent * self._handshake_s) > LATE_S
+        return max(self._trip_s, self._recent_handshake_s(now_s)) > LATE_S
+
+    def _recent_handshake_s(self, now_s: float) -> float:
+        return self._handshake_s if now_s < self._shook_s + LONGEST_WAIT_S else 0.0
 
     def connected(self, now_s: float) -> None:
         """Note a new connection."""
@@ -68,6 +70,8 @@ class SilenceLimits:
         self.is_doubted = False
         if is_pong and not self._is_answered:
             self._is_answered, self._trip_s = True, now_s - self._pinged_s
+            if self._trip_s > LATE_S and self._recent_handshake_s(now_s) > LATE_S:
+                self._shook_s = now_s  # The link is still full.
         if is_tick:
             self._signalled_s = now_s
 
@@ -93,6 +97,5 @@ class SilenceLimits:
         answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
         rested_s = self._pinged_s + min(REST_TRIPS * self._trip_s, 2 * self.patience_s)
         answer_s = max(answer_s * self._stretch, min(ANSWER_TRIPS * self._trip_s, self.patience_s))
-        if now_s < self._shook_s + LONGEST_WAIT_S:
-            answer_s = max(answer_s, ANSWER_HANDSHAKES * self._handshake_s)
+        answer_s = max(answer_s, ANSWER_HANDSHAKES * self._recent_handshake_s(now_s))
         return max(silence_s, rested_s - self.heard_s), min(answer_s, LONGEST_WAIT_S)
