@@ -7,7 +7,7 @@ import math
 import pytest
 
 from tests.schedules.whole.scenario import REPLICAS, Fault
-from tests.schedules.whole.visits import run, until, watch
+from tests.schedules.whole.visits import run, status_of, until, watch
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
@@ -71,3 +71,16 @@ def test_in_a_large_cluster_farms_greet_a_new_owner_in_turn_and_all_are_in_the_n
         await world.until_well()
 
     run(visit, round_s=300, beat_s=0.5)
+
+
+def test_a_farm_that_hears_only_datagrams_falls_back_after_two_rounds(monkeypatch):
+    async def visit(world: World) -> None:
+        await until_all_have_every_key(world)
+        link = world.farms["farm-04"].round_client.link
+        with monkeypatch.context() as patched:
+            patched.setattr(link._dials, "start", lambda *_: False)
+            world.machines["farm-04"].processes["farm"].context.run(link.hang_up)
+            await asyncio.sleep(3.5 * world.scenario.round_s)
+            assert (await status_of(world, "farm-04")).fallback and "farm-04" not in unsignalled(world)
+
+    run(visit, kind="two meters")

@@ -45,7 +45,7 @@ class MissingFarms(Struct, frozen=True):
     round: int  # the last one decided
     behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
     late: tuple[str, ...] = ()  # in touch, but with no update in the last round that was sealed
-    silent: tuple[str, ...] = ()  # not connected, answering no ping, or not heard since they missed a check
+    silent: tuple[str, ...] = ()  # not connected, overdue, or not heard since they missed a check
 
 
 class FeederProgress(Struct, frozen=True):
