@@ -60,14 +60,14 @@ class History:
         self._copy = SegmentFolder.beside(self._copy_file) if self._copy_file else None
         self._usual = ""  # the replica that gave the last segment
 
-    async def fetch(self, segment: Segment) -> bytes:
+    async def fetch(self, segment: Segment, link: SupervisorClient | None = None) -> bytes:
         """A segment's bytes, from wherever they are sound. Raises MissingHistory."""
         if data := await asyncio.to_thread(self.disk.read, segment):
             return data
         others = [each for each in current_peers(self._member) if each.name != self._member.name]
         for peer in sorted(others, key=lambda each: each.name != self._usual):
             with contextlib.suppress(StoreUnavailable):
-                if await asyncio.to_thread(segment.is_in, data := await self._ask(peer, segment)):
+                if await asyncio.to_thread(segment.is_in, data := await self._ask(peer, segment, link)):
                     self._usual = peer.name
                     return data
         with contextlib.suppress(TimeoutError):
@@ -76,10 +76,12 @@ class History:
                     return data
         raise segment.missing()
 
-    async def _ask(self, peer: Peer, segment: Segment) -> bytes:
-        async with SupervisorClient.of(self._member, FETCH_S) as link:
+    async def _ask(self, peer: Peer, segment: Segment, link: SupervisorClient | None) -> bytes:
+        async with (
+            contextlib.nullcontext(link) if link else SupervisorClient.of(self._member, FETCH_S) as used
+        ):
             url = f"{peer.supervisor_url}/history/{segment.kind}/{segment.digest}"
-            return await link.fetch(url, name=peer.name)
+            return await used.fetch(url, name=peer.name)
 
     def source(self) -> Source:
         """`fetch` for other threads. Call this in the running event loop."""
@@ -173,7 +175,8 @@ class History:
             await self._note(client, folder, noted := Lacking(len(wanted), is_fetching=bool(wanted)))
             while not watch.done() and time.monotonic() < until_s:
                 has_news.clear()
-                lost = [each for each in list(wanted) if not await self._mend(folder, each, wanted)]
+                async with SupervisorClient.of(self._member, FETCH_S) as link:
+                    lost = [each for each in list(wanted) if not await self._mend(folder, each, wanted, link)]
                 if noted != (noted := Lacking(len(lost), is_fetching=False)):
                     await self._note(client, folder, noted)
                 with contextlib.suppress(TimeoutError):
@@ -207,11 +210,13 @@ class History:
                 await in_daemon_thread(folder.delete_old, kind, time.time() - kept_s, indexed)
         return lacking
 
-    async def _mend(self, folder: SegmentFolder, segment: Segment, wanted: set[Segment]) -> bool:
+    async def _mend(
+        self, folder: SegmentFolder, segment: Segment, wanted: set[Segment], link: SupervisorClient
+    ) -> bool:
         """Whether the folder now has the segment, which is then no longer `wanted`."""
         if not await in_daemon_thread(folder.read, segment):
             try:
-                await in_daemon_thread(self._write, folder, segment, await self.fetch(segment))
+                await in_daemon_thread(self._write, folder, segment, await self.fetch(segment, link))
             except MissingHistory:
                 return False
         wanted.discard(segment)
