@@ -17,8 +17,8 @@ QUIET_TURNS = 4  # of the event loop, in which the last message has been passed 
 class Coalescer:
     """Stops the event loop briefly once it has caught up, so that the next messages are read together."""
 
-    def __init__(self, peers: Callable[[], int], has_other_work: Callable[[], bool]) -> None:
-        self._peers, self._has_other_work = peers, has_other_work
+    def __init__(self, peers: Callable[[], int] = int, has_other_work: Callable[[], bool] = bool) -> None:
+        self.peers, self.has_other_work = peers, has_other_work
         self._has_heard = asyncio.Event()
         self.note_message = self._has_heard.set
 
@@ -26,12 +26,12 @@ class Coalescer:
         """Pause after each burst of messages, until cancelled. A loop that is busy never pauses."""
         while True:
             await self._has_heard.wait()
-            if (pause_s := min(PAUSE_S_PER_PEER * self._peers(), LONGEST_PAUSE_S)) < SHORTEST_PAUSE_S:
+            if (pause_s := min(PAUSE_S_PER_PEER * self.peers(), LONGEST_PAUSE_S)) < SHORTEST_PAUSE_S:
                 await asyncio.sleep(1.0)
                 self._has_heard.clear()
                 continue
             self._has_heard.clear()
             for _ in range(QUIET_TURNS):
                 await asyncio.sleep(0)
-            if not (self._has_heard.is_set() or self._has_other_work()):
+            if not (self._has_heard.is_set() or self.has_other_work()):
                 time.sleep(pause_s)

@@ -269,6 +269,7 @@ async def serve(
     workers: Workers | None = None,
     peer_log: RateLimitedLog | None = None,
     farms_headers: Callable[[str, bytes], Mapping[str, str]] = lambda site_id, key: {},
+    shared_coalescer: Coalescer | None = None,
 ) -> None:
     """Serve farms and meters on a port, until cancelled.
 
@@ -276,8 +277,9 @@ async def serve(
     `on_excess` is given the name and fingerprint of a key with too many connections. `headers` go with
     each answer, and hold the replica list. `most_waiting` and `is_registered` are for `HandshakeLimiter`.
     `farms_headers` go only to a farm, and are given its name and its key's fingerprint.
+    `shared_coalescer` is told of other messages too.
     """
-    bad_peers = peer_log or RateLimitedLog()
+    bad_peers, coalescer = peer_log or RateLimitedLog(), shared_coalescer or Coalescer()
 
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
         is_link = request.path == WORKERS_PATH
@@ -329,7 +331,7 @@ async def serve(
         most_waiting,
         is_registered,
     )
-    coalescer: Coalescer = Coalescer(limiter.peers, limiter.has_queue)
+    coalescer.peers, coalescer.has_other_work = limiter.peers, limiter.has_queue
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(coalescer.run())
         tasks.create_task(limiter.drop_closing())

@@ -230,6 +230,7 @@ class Owner:
                 self.clock_check.heard(site_id, message.wall_s)
                 if message.uptime_s is not None:  # The relay has answered any other.
                     connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
+                return
             case Ack():
                 self.acknowledged[site_id] = message.round
                 return
@@ -251,8 +252,7 @@ class Owner:
 
     def take_datagrams(self, relay: str, arrivals: list[Arrival]) -> None:
         """Take farms' datagrams from a relay."""
-        for site_id, message, age_s in self.datagrams.take(relay, arrivals):
-            self.live_sum.received(site_id, message, age_s)
+        self.live_sum.received_datagrams(self.datagrams.take(relay, arrivals))
 
     def _served(self) -> Register | None:
         """The register, unless farms must not go by this owner."""

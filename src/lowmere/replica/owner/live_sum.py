@@ -7,7 +7,7 @@ both: meters are asked for readings only while batteries are summed, and otherwi
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.feeder_loop import FeederLoop
@@ -170,9 +170,17 @@ class LiveSum:
         self.machine.left(self._clock.uptime_s(), site_id)
         self._flush()
 
-    def received(self, site_id: str, message: LiveFromFarm, age_s: float = 0.0) -> None:
-        """Take a farm's message, which reached a relay `age_s` ago. Those of a tick need no session."""
-        self._take(self.machine.received(self._clock.uptime_s(), site_id, message, age_s))
+    def received(self, site_id: str, message: LiveFromFarm) -> None:
+        """Take a message from a farm's session."""
+        self._take(self.machine.received(self._clock.uptime_s(), site_id, message))
+
+    def received_datagrams(self, heard: Iterable[tuple[str, LiveFromFarm, float]]) -> None:
+        """Take farms' messages, each with its site and how long ago it reached a relay."""
+        now_s = self._clock.uptime_s()
+        for site_id, message, age_s in heard:
+            if reading := self.machine.received(now_s, site_id, message, age_s):
+                self._take(reading)
+        self._flush()
 
     def relay_linked(self, name: str) -> None:
         """A relay in `relays` has just been sent our claim to the feeder."""

@@ -12,6 +12,7 @@ from lowmere.core.protocol.datagrams.relay import KEPT_S, ReplyBook
 from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, NONCE_BYTES, farm_key, farm_name, key_as_text
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.batches import Link
+from lowmere.replica.link.coalescing import Coalescer
 from lowmere.replica.link.gateway import PeerSocket, frame
 from lowmere.runtime import udp
 from lowmere.runtime.pki.authority import load_key
@@ -34,6 +35,7 @@ class DatagramPort:
         self._claims: dict[Link, dict[str, FarmNames]] = {}  # by worker and feeder
         self._owners: dict[str, tuple[Link, int]] = {}  # by feeder: the highest claim, with its fence
         self._waiting: dict[str, list[Arrival]] = {}  # by feeder, until this turn of the event loop ends
+        self.coalescer = Coalescer()  # of the whole relay
 
     async def run(self) -> NoReturn:
         """Serve until cancelled. While the port can't be had, farms' datagrams come over TLS."""
@@ -65,6 +67,7 @@ class DatagramPort:
         elif taken and taken[0] in self._owners:
             if not self._waiting:
                 asyncio.get_running_loop().call_soon(self.flush)
+                self.coalescer.note_message()
             self._waiting.setdefault(taken[0], []).append(taken[1])
 
     def flush(self) -> None:

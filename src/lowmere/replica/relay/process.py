@@ -139,6 +139,7 @@ class Relay:
                 gateway.Workers(self._is_listed, self.serve_worker),
                 _WorkersLog(self._tell_own_worker),
                 self.datagrams.key_header,
+                self.datagrams.coalescer,
             )
 
     async def keep_watch(self) -> NoReturn:

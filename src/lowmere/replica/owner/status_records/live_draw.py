@@ -18,6 +18,7 @@ from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -71,14 +72,19 @@ class DrawRecorder:
     async def record(self, owners: list[Owner], *, only_news: bool = False) -> None:
         """Store the present state of these owners' feeders: all, or those that have something new."""
         self._recordings = {owner: self._recordings[owner] for owner in owners if owner in self._recordings}
-        # With no farm and no meter, nothing can be found between ticks.
         looks = (
             self._record(owner, is_due)
             for owner in owners
-            if (is_due := not only_news or self._is_due(owner)) or owner.connections or owner.has_meters
+            if (is_due := not only_news or self._is_due(owner)) or self._may_have_found(owner)
         )
         for failure in filter(None, await asyncio.gather(*looks, return_exceptions=True)):
             raise failure
+
+    def _may_have_found(self, owner: Owner) -> bool:
+        """With no meter, findings come with the farms' sums and their signals, or when one is overdue."""
+        last = owner.signals and owner.signals.last
+        is_ticking = last and self._clock.uptime_s() < last.issued / STEPS_PER_S + TICK_S + EVERY_S
+        return owner.has_meters or bool(owner.connections and not is_ticking)
 
     def _is_due(self, owner: Owner) -> bool:
         """An earlier release takes a record that is 5 s old for a stale one."""
