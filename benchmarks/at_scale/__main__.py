@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import math
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -36,6 +37,7 @@ HISTORY_BYTES_PER_S = 8e6
 COLD_START_S, COLD_START_S_PER_FARM = 50.0, 0.0007
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
+MEMORY, FOLDER_BYTES = Path("/dev/shm"), 100_000  # of one farm
 
 
 def parse() -> argparse.Namespace:
@@ -123,19 +125,23 @@ def plan_of(given: argparse.Namespace) -> Plan:
     )
 
 
-def run_here(given: argparse.Namespace, folder: Path) -> None:
+def farms_folder(farms: int) -> tempfile.TemporaryDirectory:
+    """In memory, if there is room. Real farms don't wait for each other's disks, or for the replicas'."""
+    has_room = MEMORY.is_dir() and shutil.disk_usage(MEMORY).free > FOLDER_BYTES * farms
+    return tempfile.TemporaryDirectory(dir=MEMORY if has_room else None)
+
+
+def run_here(given: argparse.Namespace, folder: Path, for_farms: Path) -> None:
     (plan := plan_of(given)).save(folder)
     warm_up()
     farms_s = SET_UP_S_PER_FARM_AND_CORE * plan.farms / given.processes
     history_s = history_bytes(plan.farms, plan.feeders, plan.history_days) / HISTORY_BYTES_PER_S
     start_s = time.time() + SET_UP_S + farms_s + history_s + plan.warm_s
     start_s, out = start_s + -start_s % SAMPLE_S, given.out or folder
-    shared = f"--plan={folder}", f"--data={folder}", f"--out={out}", f"--start={start_s:.0f}"
+    shared = f"--plan={folder}", f"--out={out}", f"--start={start_s:.0f}", f"--processes={given.processes}"
     parts = [
-        subprocess.Popen(
-            [sys.executable, "-m", __package__, do, str(number), *shared, f"--processes={given.processes}"]
-        )
-        for do, count in (("replica", len(plan.servers)), ("farms", plan.farm_parts))
+        subprocess.Popen([sys.executable, "-m", __package__, do, str(number), *shared, f"--data={data}"])
+        for do, count, data in (("replica", len(plan.servers), folder), ("farms", plan.farm_parts, for_farms))
         for number in range(count)
     ]
     print(f"the first round is at {start_s:.0f}, in {start_s - time.time():.0f} s", file=sys.stderr)
@@ -150,8 +156,8 @@ def main(given: argparse.Namespace) -> None:
         given.out.mkdir(parents=True, exist_ok=True)
     match given.do:
         case "here":
-            with tempfile.TemporaryDirectory() as folder:
-                run_here(given, Path(folder))
+            with tempfile.TemporaryDirectory() as folder, farms_folder(given.number) as for_farms:
+                run_here(given, Path(folder), Path(for_farms))
         case "plan":
             plan_of(given).save(given.plan)
         case "replica":

@@ -6,6 +6,7 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable, Coroutine
+from functools import cache
 from importlib.metadata import version
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.at_scale.datagrams import KeptKeys, lose_while
 from benchmarks.at_scale.sums import no_noise
 from lowmere.client.connection import dialler
 from lowmere.core.grid.arrays import pack, unpack
@@ -37,6 +39,7 @@ from tests.scale_check.records import Records
 
 SAMPLE_S = 3.0  # of a whole controller's meter
 HEALTH = HealthReport(version("lowmere"), ())
+_kept_keys = cache(KeptKeys)
 
 
 class Traces(NamedTuple):
@@ -72,12 +75,13 @@ class RecordedFarm(RoundClient):
         site, plan, clock = traces.site, run.plan, WallClock()
         secret, feeder = farm_secret(plan.seed, site.site_id), feeder_id(traces.feeder)
         path = write_farm(data / site.site_id, run.keys, feeder, site, plan.servers, secret, run.settings)
-        config = read_farm_config(path)
+        self._config = config = read_farm_config(path)
         list_cache = config.replica_list_cache()
         dial = dialler(config.tls.client(), list_cache)
         self._faulty_link = FaultyLink(config, dial, clock, plan.seed, lambda: None)
         super().__init__(config, clock, self._faulty_link.dial, self._note_saved, list_cache=list_cache)
         self._run, self._traces, self._records = run, traces, records
+        lose_while(self, self._faulty_link._is_away)
         self._issued_s, self.news = -math.inf, _Callback(self._note_news)
         self.machine.live.seeded_noise = no_noise
         past = int(time.time() // INTERVAL_S) - traces.first_interval
@@ -162,6 +166,7 @@ class LightFarm(RecordedFarm):
 
     def __init__(self, run: Run, traces: Traces, data: Path, records: Records) -> None:
         super().__init__(run, traces, data, records)
+        _kept_keys(run).give(self, self._config)
         self.machine.live.read_kw = self._read_kw
         self.machine.round._local_update, self.machine.round._bids_for = _fixed_update, _unplanned_bids
 

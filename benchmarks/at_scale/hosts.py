@@ -16,7 +16,9 @@ import uvloop
 from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, WholeFarm
 from benchmarks.at_scale.lines import Lines
 from benchmarks.at_scale.sums import SumRecorder
+from lowmere.core.protocol import signal
 from lowmere.core.protocol.farm.local import warm_up
+from lowmere.core.secagg import mask_keys
 from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
@@ -78,6 +80,8 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     if kind is LightFarm:  # A real farm waits for its own disk, and not for those of thousands in turn.
         os.fsync = os.fdatasync = lambda descriptor: None
         ImpatientWriter._await = lambda self, write, patience_s: write()
+        # Checking signatures is work for its own processor, which changes no message. Whole farms check them.
+        mask_keys._verifies = signal.is_signed = lambda *_: True
     gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.
     part, index = map(int, name.split("-"))
     own_host = f"127.1.{part}.{index + 1}" if run.plan.servers[0].host.startswith("127.") else ""
@@ -120,4 +124,4 @@ async def _record_stalls(records: Records) -> None:
 async def _record_traffic(run: Run, lines: Lines, records: Records) -> None:
     for at_s in run.samples_s:
         await WallClock().sleep_until(at_s)
-        records.add("traffic", at_s, lines.total_bytes())
+        records.add("traffic", at_s, lines.total_bytes(), time.process_time())

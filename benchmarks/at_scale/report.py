@@ -1,12 +1,13 @@
 """Prints a finished run's figures, round by round, and then those of the whole run."""
 
 import json
+from itertools import pairwise
 
 import numpy as np
 
 from lowmere.core.secagg.live.values import TICK_S
-from tests.scale_check.figures import Figures, quantile
-from tests.scale_check.plan import QUIET_S
+from tests.scale_check.figures import TICK_PROCESSES, Figures, quantile
+from tests.scale_check.plan import QUIET_S, SAMPLE_S
 from tests.scale_check.records import where
 
 
@@ -18,6 +19,7 @@ def print_report(figures: Figures, as_json: bool) -> None:
     )
     for round in figures.run.rounds:
         _print_round(figures, round)
+    _print_load(figures)
     summary = figures.summary()
     print(
         json.dumps(summary) if as_json else "\n".join(f"{name:26}{value}" for name, value in summary.items())
@@ -48,6 +50,19 @@ def _print_round(figures: Figures, round: int) -> None:
             f"{np.median(battery):.1%} by batteries; {draw.max():.1%} on the fullest"
         )
     _print_costs(figures, *span_s)
+
+
+def _print_load(figures: Figures) -> None:
+    """Where the machine's time went, in each part of the run. It shows whether the load was the limit."""
+    run, traffic, stalls = figures.run, figures.tables["traffic"], figures.tables["stalls"]
+    print("from s: the cores of relays, workers, other replica processes and farms; how late farms ran")
+    for from_s, until_s in pairwise(run.samples_s[:: QUIET_S // SAMPLE_S]):
+        cpu_s = figures.cpu_s(from_s, until_s)
+        parts_s = [cpu_s.pop(name, 0.0) for name in TICK_PROCESSES]
+        before, after = (traffic["cpu_s"][traffic["at_s"] == at_s].sum() for at_s in (from_s, until_s))
+        cores = " ".join(f"{s / QUIET_S:.2f}" for s in (*parts_s, cpu_s.total(), after - before))
+        late_s = stalls["late_s"][(stalls["at_s"] >= from_s) & (stalls["at_s"] < until_s)].max(initial=0)
+        print(f"  {from_s - run.start_s:.0f}: {cores}; {late_s:.1f} s")
 
 
 def _print_costs(figures: Figures, from_s: float, until_s: float) -> None:

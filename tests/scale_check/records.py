@@ -25,7 +25,7 @@ TABLES = {
     "entries": "feeder at_s reports",  # each sum that a keeper was asked for, and how many reports it counts
     "counted": "report",  # those reports, entry after entry
     "stalls": "at_s late_s",  # of a process of farms
-    "traffic": "at_s bytes",  # so far, with headers, on the lines of one process's farms
+    "traffic": "at_s bytes cpu_s",  # so far: on the lines of one process's farms, with headers; and its CPU
     "sums": "feeder measured_s stored_s kw",  # as the store showed them
     "rounds": "feeder round version digest counted checked due_s",  # likewise; version 0 was refused
     "changes": "at_s took_s",  # an operator's
