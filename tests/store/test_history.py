@@ -66,7 +66,7 @@ class Coop:
         for each in self.configs:
             Path(each.outside_copy).touch()
 
-        async def ask(_, peer, segment):
+        async def ask(_, peer, segment, link):
             file = self.histories[self.names.index(peer.name)].disk.file(segment.kind, segment.digest)
             if peer.name in self.down or not file.exists():
                 raise StoreUnavailable("it does not answer")
