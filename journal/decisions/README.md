@@ -13,6 +13,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
+- 2027-01-10: [Farms carry the replicas' shares of their pads](farms-carry-the-replicas-shares.md)
 - 2027-01-10: [History leaves the store](history-leaves-the-store.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
