@@ -48,12 +48,13 @@ def connected(*farms: RoundClient):
 
 
 @contextlib.contextmanager
-def in_a_thread(farms: list[RoundClient]) -> Iterator[list[RoundClient]]:
-    """Keep the farms' sessions running in a thread. If one of them raises, they all end."""
+def in_a_thread(farms: list[RoundClient], has_ticks: bool = False) -> Iterator[list[RoundClient]]:
+    """Keep the farms' sessions running in a thread, and perhaps their ticks. If one raises, they all end."""
 
     async def run() -> None:
         async with asyncio.TaskGroup() as tasks:
             sessions = [tasks.create_task(farm.link.run()) for farm in farms]
+            sessions += [tasks.create_task(farm.keep_repeating()) for farm in farms if has_ticks]
             await asyncio.to_thread(stop.wait)
             for session in sessions:
                 session.cancel()
@@ -82,4 +83,4 @@ def running_farms(coop: Coop, sites=FEEDER.sites, reports=None, draw_kw=None):
             farms[-1].machine.live.read_kw = lambda _: (draw_kw(), 0.0)
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])
-    return in_a_thread(farms)
+    return in_a_thread(farms, has_ticks=bool(draw_kw))
