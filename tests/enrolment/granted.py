@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.control.grant import HeardSignal, long_lapsed
+from lowmere.core.control.grant import BY_METERS_S, HeardSignal, long_lapsed
 from lowmere.core.control.tracking import new_states
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.lab.plant.feeder_load import STEP_S, STEPS
@@ -20,12 +20,12 @@ def roomy_world() -> World:
 
 
 def granted_kw(machine, moment, interval, reading) -> float:
-    """The battery's mean power in an interval of steady load."""
+    """The battery's mean power in an interval of steady load, under signals that a live sum steers."""
     site = SimulatedSite(machine.site.battery, interval, *np.array([reading[:1], reading[1:2]]))
     site.resume(interval, reading.stored_kwh)
     long_lapsed(states := new_states(1))
     row = site.plan(machine, moment, interval)
     for now_s in (interval * 900.0 + STEP_S * np.arange(STEPS)).tolist():
-        signals = np.array([HeardSignal(now_s, increment=1.0)], float)
+        signals = np.array([HeardSignal(now_s, increment=1.0, reading_age_s=BY_METERS_S)], float)
         step_sites(states, row[None], signals, now_s, np.ones(1, bool), True)
     return site.end(machine, interval, site.row).battery_kw
