@@ -11,6 +11,6 @@ Each figure is the share of the optimum with two meters, from one study on seed 
 | as it is | 0.915 | 0.941 |
 | 48 hours: a second day like the first sets the value of what is left | 0.914 | 0.938 |
 | half the expected congestion price counts in the present hour too | 0.915 | 0.935 |
-| plans count on half the congestion price of the coming hours | 0.909 | not run |
+| plans count on half the congestion price of the coming hours (200 dairy farms: 0.924 to 0.927) | 0.909 | not run |
 
-None gained, and the first doubles a plan's work. The value that is carried from earlier plans already stands for the next day. The second day here had no prices or forecast of its own, so a horizon that knows of a coming weekend is not ruled out.
+None gained more than the noise, and the first doubles a plan's work. The value that is carried from earlier plans already stands for the next day. The second day here had no prices or forecast of its own, so a horizon that knows of a coming weekend is not ruled out.

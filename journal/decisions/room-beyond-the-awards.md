@@ -25,3 +25,5 @@ It passed, and none had a breach. On 60 farms whose load grows it gained 0.056. 
 **What still binds.** The farm must run a current outcome whose sum held its bids. One that is in fallback, has missed a round, refused the check or doubts its own meter gets nothing more.
 
 **Cost.** Awards no longer soften two meters that read low together, which is limit L3.
+
+**What that cost showed.** A study in which both meters fall to half while batteries charge then had two breaches: the draw stayed at about 155% of the cap for half an hour. The gain check looked only for a jump in charging that the meters showed too little of. Beyond their awards batteries climb in small steps, each of which looked steady. So a climb of any length now starts a test too, if the meters miss too much of it, even soon after the last test. That alone left one breach in a like study, since each probe waited for the slow climb, at up to 170%. So while a test is under way the signal states its reading to be 20 s old, which only lowers grants, and releases only the awards. Neither study now has a breach. Test: `tests/live_loop/test_gain_check.py`.

@@ -249,3 +249,16 @@ def test_a_test_whose_sums_stop_does_not_go_on_taking_low_meters_at_their_word(a
     feeder.run(after_s + 1)
     feeder.is_mute[:] = True
     assert feeder.run(400)[-200:].mean() < 1
+
+
+@pytest.mark.parametrize("after_s", [300, 1000])
+def test_meters_that_read_half_are_found_by_charging_that_climbs_in_small_steps(after_s):
+    """That is how batteries take up room beyond their awards."""
+    feeder = FeederModel(600.0, 0.0, 1000.0)
+    feeder.want[:] = 0.3
+    feeder.run(after_s)
+    reading_low(feeder, 0.5)
+    for want in np.linspace(0.3, 1.0, 36):
+        feeder.want[:] = want
+        feeder.run(10)
+    assert is_found(feeder)

@@ -46,7 +46,7 @@ NOT_SAVED = {
         FeederMeterMonitor: arrived_s _changed_s _unusable_s _unusable_as _recent _period_s _compared_s
         FeederMeterMonitor: measured_s kw _still_s _still_kw _spans_kw
         FeederMeters: _charging reading
-        GainCheck: _battery_kw _last _level _test
+        GainCheck: _battery_kw _last _level _foot _test
         LatestSums: *
         MeterLag: _sums _meter_kw
         MeterBackfill: _asked _asked_s _answers _read_s _interval

@@ -77,7 +77,7 @@ def test_every_meter_stops_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_p
 @pytest.mark.parametrize("how", ["silent", "stuck", "half", "reversed"])
 @pytest.mark.parametrize("hours_in", [0, 1])
 def test_a_lone_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
-    """The live sum steers, and the meter can only lower grants."""
+    """The live sum steers, and is true."""
     _, signal = failing_on_a_cold_day(how, hours_in, tmp_path, meters=1)
     assert signal["signalled"].to_numpy().mean() > 0.95 and (signal["reserve_guard_kw"].to_numpy() > 0).all()
 

@@ -111,8 +111,8 @@ def with_branch_meters(count):
     return dataclasses.replace(fleet, feeders=(feeder,))
 
 
-@pytest.mark.parametrize(("meters", "least", "most"), [(1, 0.0, 0.85), (2, 0.88, 1.0)])
-def test_two_meters_on_a_branch_free_most_of_its_guard_and_one_does_not(tmp_path, meters, least, most):
+@pytest.mark.parametrize(("meters", "least", "most"), [(0, 0.0, 0.85), (1, 0.88, 1.0), (2, 0.88, 1.0)])
+def test_a_meter_on_a_branch_frees_most_of_its_guard(tmp_path, meters, least, most):
     fleet = with_branch_meters(meters)
     fleet.demand_kw[0] = fleet.demand_kw[1]
     assert least < peak(study(fleet, tmp_path)) < most
@@ -131,6 +131,16 @@ def test_a_metered_branch_is_held_while_a_farm_hides_its_load_and_a_meter_fails(
     fleet = with_branch_meters(2)
     faults = events(fleet, "spoil", 1, how="understate")
     faults["events"] += [{"round": 2, "do": "meter", "how": how, "rounds": 3}] * bool(how)
+    assert peak(study(fleet, tmp_path, faults)) < 1
+
+
+@pytest.mark.parametrize(("lies", "how"), [(True, None), (True, "silent"), (False, "half"), (False, "stuck")])
+def test_a_branch_with_one_meter_is_held_while_a_farm_hides_its_load_or_that_meter_fails(tmp_path, lies, how):
+    fleet = with_branch_meters(1)
+    faults = events(fleet, "spoil", 1, how="understate")
+    faults["events"] = faults["events"] * lies + [
+        {"round": 2, "do": "meter", "how": how, "rounds": 3}
+    ] * bool(how)
     assert peak(study(fleet, tmp_path, faults)) < 1
 
 

@@ -1,8 +1,8 @@
 """Finds feeder meters that read low together, by comparing them with the live sum of batteries' charging.
 
 A jump in charging of which the meters show too little proves nothing, since load may have changed with it.
-So it starts a test, as does half an hour of heavy charging. In each probe of a test the loop cuts charging
-and lets it return, at a moment of its own choosing:
+So it starts a test, as does such a climb, or half an hour of heavy charging. In each probe of a test the loop
+cuts charging and lets it return, at a moment of its own choosing:
 
     dip = (before + after) / 2 - during,    in the meters and in the sum
 
@@ -98,6 +98,7 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         self._battery_kw: Floats = np.zeros(1)  # by farm
         self._last: Pair | None = None
         self._level: Pair | None = None  # the last that the next one found steady
+        self._foot: tuple[float, float] | None = None  # the least charging since a test, and the load by then
         self._test: _Test | None = None
 
     @property
@@ -125,6 +126,11 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
     def is_unbounded(self) -> bool:
         """Whether the meters show so little, or so wrong a sign, that no correction bounds the draw."""
         return self.gain <= LEAST_GAIN
+
+    @property
+    def is_testing(self) -> bool:
+        """Whether a test is under way, so that the meters are not yet known to be sound."""
+        return bool(self._test)
 
     @property
     def is_probing(self) -> bool:
@@ -208,6 +214,17 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
             if self._is_suspect(level, last, pair, sigma_kw) and is_full and can_probe and is_rested:
                 shown = (pair.meter_kw - level.meter_kw) / (reading.total_kw - level.batteries.total_kw)
                 self._test, self.test_in_s = _Test(not self.finding, is_routine=shown > 1), 0.0
+            elif self._has_missed_a_climb(pair, sigma_kw) and is_full:  # Each test begins a new climb.
+                self.test_in_s = 0.0
+
+    def _has_missed_a_climb(self, pair: Pair, sigma_kw: float) -> bool:
+        """Whether the meters show too little of a climb in charging, however small its steps were."""
+        charging_kw, load_kw = pair.batteries.total_kw, pair.meter_kw - pair.batteries.total_kw
+        least_kw, was_kw = self._foot or (charging_kw, load_kw)
+        if charging_kw <= least_kw + STEADY_SIGMAS * sigma_kw:
+            self._foot = min(least_kw, charging_kw), load_kw
+        has_climbed = charging_kw - least_kw > PROBE_SIGMAS * sigma_kw
+        return has_climbed and was_kw - load_kw > SUSPECT_SIGMAS * sigma_kw
 
     def _learn_drift(self, moved_kw: float, reading: SumReading, cap_kw: float) -> None:
         """Take one tick's change in the meters less the sum. The sum's noise does not add up over ticks."""
@@ -350,3 +367,4 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
 
     def _end_test(self, now_s: float) -> None:
         self._test, self.tested_s, self.test_in_s = None, now_s, self._patience_s
+        self._foot = None
