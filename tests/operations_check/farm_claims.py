@@ -161,7 +161,24 @@ def _shares_in_use(record: Record, values: Values, is_after_loss: bool) -> Cases
         shares_kw[share.site] = share.kw
         if is_after_loss == any(loss.t < share.t for loss in record["loss"]):
             used_kw, cap_kw = sum(shares_kw.values()), max(values.during("cap", share.t, share.t))
+            if is_after_loss and used_kw > cap_kw:
+                used_kw -= _lost_rises_kw(record, values, share.t)
             yield used_kw <= cap_kw + ROUNDING_KW, (used_kw, cap_kw, share)
+
+
+def _lost_rises_kw(record: Record, values: Values, t: float) -> float:
+    """What farms that have yet to hear from the restored store hold beyond its roster (L8).
+
+    That counts against the store as soon as it has raised any share.
+    """
+    loss_t = max(loss.t for loss in record["loss"] if loss.t < t)
+    held_kw = {each.site: each.kw for each in record["share"] if each.t <= loss_t}
+    told = [each for each in record["share"] if loss_t < each.t <= t]
+    if any(each.kw > held_kw.get(each.site, 0) for each in told):
+        return 0.0
+    unheard = held_kw.keys() - {each.site for each in (*told, *record["outcome"]) if loss_t < each.t <= t}
+    listed_kw = {site: max(kw or 0 for kw in values.during(f"share/{site}", t, t)) for site in unheard}
+    return sum(max(held_kw[site] - listed_kw[site], 0) for site in unheard)
 
 
 @judges(Invariant.USED_SHARES)

@@ -170,6 +170,25 @@ def test_a_change_in_doubt_may_or_may_not_have_been_made(share_kw):
     assert Invariant.CURRENT_READS not in failed(events)
 
 
+@pytest.mark.parametrize(
+    ("then", "is_sound"),
+    [
+        ({}, True),
+        ({"heard": farm("outcome", 82.5, "b", round=9, version=5, sha256="s5", parameters="p")}, False),
+        ({"share after": farm("share", 83, kw=41)}, False),
+    ],
+    ids=["cut off", "it has heard", "another share has risen"],
+)
+def test_only_a_farm_that_is_cut_off_may_keep_a_share_under_a_higher_cap_that_was_lost(then, is_sound):
+    events = honest() | {
+        "higher cap": call("set-cap", 78, sets={"cap": 120}),
+        "lowered": farm("share", 78, kw=40),
+        "higher share": call("share", 78.5, sets={"share/b": 70}),
+        "raised": farm("share", 79, "b", kw=70),
+    }
+    assert (Invariant.RESTORED_SHARES not in failed(events | then)) == is_sound
+
+
 def test_a_refused_change_must_not_show():
     events = honest()
     events["lower"]["status"] = 409
