@@ -82,9 +82,9 @@ def test_history_is_read_from_any_replica_and_outlives_a_machine_and_then_every_
         for each in state.glob("lowmere/*-replica-2.backup*"):
             shutil.rmtree(each) if each.is_dir() else each.unlink()
         coop.replicas[2].start()
+        eventually(lambda: coop.run("replicas", "list", "--wait", 60).returncode == 0)
+        assert all(map(SegmentFolder.on_disk(str(coop.replicas[2].disk)).read, segments))
         assert [past(coop, number) for number in range(3)] == [before] * 3
-        disk = SegmentFolder.on_disk(str(coop.replicas[2].disk))
-        eventually(lambda: all(map(disk.read, segments)))
         coop.ask("backup", "backup")
         assert not coop.ask("restore", "backup", "--yes")["whole"]
         assert not list(state.glob("lowmere/*.kept-*"))

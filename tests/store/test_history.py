@@ -35,7 +35,13 @@ from lowmere.store.draws import add_draws, read_draws
 from lowmere.store.feeder_log import Tip, count_evidence, read_evidence, withdraw_future_rounds
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import restore
-from lowmere.store.segments import Lacking, MissingHistory, SegmentFolder, lacking_in, segments_in, values_in
+from lowmere.store.segments import (
+    Lacking,
+    MissingHistory,
+    SegmentFolder,
+    lacking_in,
+    segments_in,
+)
 from lowmere.store.versions import digests_in, pack_oldest
 from tests.coordinator.test_proof import draw
 from tests.deployment.coop import in_background, until
@@ -98,7 +104,7 @@ class Coop:
         store, fetch = store or self.store, self.histories[by].fetch
         digests = {key: value for key, value in (await read_store(store)).items() if "/versions/" in key}
         for segment in segments_in(list(digests)):
-            digests |= values_in(await fetch(segment))
+            digests |= segment.values_in(await fetch(segment))
             del digests[segment.key]
         return SimpleNamespace(
             rounds=[each.round for each in await read_evidence(store, "feeder", fetch=fetch)],
@@ -237,7 +243,7 @@ async def test_a_lost_or_damaged_file_is_mended_and_one_that_nobody_has_is_noted
         )
     ):
         await until(lambda: all(folder.read(each) for folder in folders for each in set(segments) - {gone}))
-        noted = dict.fromkeys("abc", Lacking(1, is_fetching=False))
+        noted = dict.fromkeys("abc", Lacking(1))
         await until(lambda: lacking_in(coop.store._do(under(layout.LACKING))) == noted)
         await coop.live(8)
         await coop.sweep("ab")

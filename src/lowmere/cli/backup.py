@@ -174,7 +174,7 @@ async def _restore_here(path: Path, opened: "OpenBackup", force: bool) -> "Resto
         recovery_epoch = await found_again(member)
         await check_clock(client, len(current_peers(member)), WORKERS_START_S)
         who = f"replica {member.name}"
-        source = any_of([opened.source, history.source()])
+        source = any_of([opened.source, history.source_with(saved.values)])
         done = await restore(
             client, saved, who, time.time(), force=force, recovery_epoch=recovery_epoch, source=source
         )

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NoReturn
 
@@ -19,7 +19,7 @@ from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import writing
 from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
-from lowmere.store.archiver import Archiver
+from lowmere.store.archiver import Archiver, cut_from
 from lowmere.store.client import (
     BadRequest,
     Client,
@@ -37,7 +37,15 @@ from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import SupervisorClient
 from lowmere.store.pages import read_pages
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.segments import Lacking, MissingHistory, Segment, SegmentFolder, Source, segments_in
+from lowmere.store.segments import (
+    Lacking,
+    MissingHistory,
+    Segment,
+    SegmentFolder,
+    Source,
+    any_of,
+    segments_in,
+)
 from lowmere.store.upgrade import is_upgraded_in
 
 log = logging.getLogger(__name__)
@@ -94,6 +102,10 @@ class History:
 
         return fetch
 
+    def source_with(self, saved: Mapping[str, bytes]) -> Source:
+        """As `source`, but a lost segment is made again and saved, if a backup's values have its keys."""
+        return any_of([self.source(), self.disk.filled_from(cut_from(saved))])
+
     def take_in(self, keys: Iterable[str], source: Source) -> None:
         """Saves on the disk those of the segments, named by a backup's keys, that it has. This blocks."""
         for segment in segments_in(keys):
@@ -137,13 +149,10 @@ class History:
                     log.warning("old history stays in the store for now: %s", error)
 
     async def _keep_filled(self, client: Client, folder: SegmentFolder) -> NoReturn:
-        checked_s, told, has_begun = time.monotonic(), "", False
+        checked_s, told = time.monotonic(), ""
         while True:
             reads_all = time.monotonic() > checked_s + CHECK_S
             try:
-                if not has_begun:  # The disk may be new, and it takes a while to see what it lacks.
-                    await self._note(client, folder, Lacking(0, is_fetching=True))
-                    has_begun = True
                 await self._fill(client, folder, reads_all)
                 checked_s = time.monotonic() if reads_all else checked_s
             except _TROUBLE as error:
@@ -154,7 +163,7 @@ class History:
                     and not awaits_copy
                     and told != (told := error.strerror or str(error))
                 ):
-                    log.error("can't keep history in %s: %s", folder.path, told)
+                    log.error("can't keep history in %s: %s", error.filename or "its folder", told)
                 await asyncio.sleep(RETRY_S)
 
     async def _fill(self, client: Client, folder: SegmentFolder, reads_all: bool) -> None:
@@ -172,16 +181,22 @@ class History:
         try:
             await has_news.wait()
             wanted.update(await self._survey(client, folder, reads_all))
-            await self._note(client, folder, noted := Lacking(len(wanted), is_fetching=bool(wanted)))
+            lost, noted = list[Segment](), None
             while not watch.done() and time.monotonic() < until_s:
                 has_news.clear()
-                async with SupervisorClient.of(self._member, FETCH_S) as link:
-                    lost = [each for each in list(wanted) if not await self._mend(folder, each, wanted, link)]
-                if noted != (noted := Lacking(len(lost), is_fetching=False)):
+                if wanted.difference(lost):
+                    await self._mark(folder, is_filled=False)
+                lost = await self._mend_all(folder, wanted) if wanted else []
+                if noted != (noted := len(lost)):
                     await self._note(client, folder, noted)
+                if has_news.is_set():
+                    continue
+                await self._mark(folder, is_filled=True)
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(RETRY_S if lost else until_s - time.monotonic()):
+                    async with asyncio.timeout(RETRY_S):
                         await has_news.wait()
+                if folder is self.disk and not await asyncio.to_thread(folder.is_filled):
+                    return  # The folder has been deleted or replaced.
             if watch.done():
                 watch.result()
         finally:
@@ -210,6 +225,11 @@ class History:
                 await in_daemon_thread(folder.delete_old, kind, time.time() - kept_s, indexed)
         return lacking
 
+    async def _mend_all(self, folder: SegmentFolder, wanted: set[Segment]) -> list[Segment]:
+        """Fetches the `wanted` segments, and returns those that nobody gave."""
+        async with SupervisorClient.of(self._member, FETCH_S) as link:
+            return [each for each in list(wanted) if not await self._mend(folder, each, wanted, link)]
+
     async def _mend(
         self, folder: SegmentFolder, segment: Segment, wanted: set[Segment], link: SupervisorClient
     ) -> bool:
@@ -222,12 +242,14 @@ class History:
         wanted.discard(segment)
         return True
 
-    async def _note(self, client: Client, folder: SegmentFolder, lacking: Lacking) -> None:
+    async def _mark(self, folder: SegmentFolder, is_filled: bool) -> None:
+        if folder is self.disk:
+            await asyncio.to_thread(folder.mark, is_filled)
+
+    async def _note(self, client: Client, folder: SegmentFolder, lost: int) -> None:
         if folder is self.disk:
             key = layout.LACKING + self._member.name
-            await client.txn(
-                (), [Put(key, encode(lacking)) if lacking.count or lacking.is_fetching else Delete(key)]
-            )
+            await client.txn((), [Put(key, encode(Lacking(lost))) if lost else Delete(key)])
 
 
 async def keep_history(config: ReplicaConfig, client: Client, clock: Clock) -> None:

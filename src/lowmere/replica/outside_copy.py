@@ -5,7 +5,8 @@ lacks something in it has been rolled back, which a quorum of old disks has no o
 See start_gate.py.
 
 Each batch of changes is appended to the file. It is written whole only when the store may have become another
-one, or the file has; it is then first compared with the store.
+one, or the file has; it is then first compared with the store. Either way, the file gives up old history only
+once the segment that holds it is beside it.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from lowmere.replica.copy_place import with_a_witness as with_a_witness
 from lowmere.replica.history import History
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
+from lowmere.store.archiver import cut_from
 from lowmere.store.backup import Appended, Backup, check_values
 from lowmere.store.client import Client, Put, StoreUnavailable
 from lowmere.store.copy_notes import FRESH_S, CopyNote, until_copied
@@ -32,7 +34,7 @@ from lowmere.store.follower import Batch, StoreFollower
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
 from lowmere.store.recovery_marker import RecoveryMarker
-from lowmere.store.segments import Source
+from lowmere.store.segments import SegmentFolder, Source, any_of, segments_in
 
 log = logging.getLogger(__name__)
 
@@ -125,10 +127,11 @@ class OutsideCopy:
             written, self._log = self._log, None
             if layout.SETTINGS not in store.values or _is_restoring(store.gap):
                 return
-            if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch):
+            fetched = any_of([cut_from(batch.replaced), History(self._config).source()])
+            source = SegmentFolder.beside(self._path).filled_from(fetched)
+            if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch, source):
                 self._log = written
             else:
-                source = History(self._config).source()
                 self._log = await asyncio.to_thread(self._replace, self._backup_of(store), source)
             noted = self._noted
             is_stale = noted.failure or abs(time.time() - noted.time_s) > FRESH_S / 2
@@ -139,10 +142,12 @@ class OutsideCopy:
     def _backup_of(self, store: StoreFollower) -> Backup:
         return Backup(self._config.member.cluster_id, self._clock.now_s(), dict(store.values))
 
-    def _append(self, written: RecordLog, batch: Batch) -> bool:
+    def _append(self, written: RecordLog, batch: Batch, source: Source) -> bool:
         """Returns False if the file must be compared with the store first."""
         check_values(batch.changes)
         if may_lose(batch) or not written.is_intact():
+            return False
+        if not all(map(source, segments_in(key for key, new in batch.changes.items() if new is not None))):
             return False
         if batch.changes:
             try:

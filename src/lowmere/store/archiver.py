@@ -18,7 +18,16 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Condition, Delete, Get, Item, NoneNewer, Put, RevisionIs, under
 from lowmere.store.draws import KEPT_DAYS
 from lowmere.store.pages import DEADLINE_S, read_items, read_pages
-from lowmere.store.segments import ARCHIVED, AUDIT, Segment, index_from, number_of, segments_in, series_of
+from lowmere.store.segments import (
+    ARCHIVED,
+    AUDIT,
+    Segment,
+    Source,
+    index_from,
+    number_of,
+    segments_in,
+    series_of,
+)
 from lowmere.store.versions import digests_in
 
 ROUNDS, DAYS, PACKS, ENTRIES = 24, 7, 60, 20_000  # in a whole segment of each kind
@@ -56,6 +65,41 @@ def segment_of(values: Mapping[str, bytes]) -> tuple[Segment, bytes]:
     if segments_in([segment.key]) != [segment]:
         raise ValueError(f"no key of the index can name {series} from {segment.first} to {segment.last}")
     return segment, data
+
+
+def numbers_in(key: str, value: bytes) -> list[int]:
+    """The rounds, days, versions or nanoseconds that a key of history is about; none if it is malformed."""
+    with contextlib.suppress(Malformed, ValueError, IndexError):
+        return list(digests_in({key: value})) if layout.is_pack(key) else [number_of(key)]
+    return []
+
+
+def in_range_of(segment: Segment, values: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Those of the values that are of the segment's series, and within its numbers."""
+    prefix = segment.prefix
+    return {
+        key: value
+        for key, value in values.items()
+        if key.startswith(prefix)
+        and any(segment.first <= each <= segment.last for each in numbers_in(key, value))
+    }
+
+
+def cut_from(values: Mapping[str, bytes]) -> Source:
+    """A source of the segments that can be made again from these values, as they stood before they moved."""
+
+    def cut(segment: Segment) -> bytes | None:
+        prefix = segment.prefix
+        keys = sorted(key for key in values if key.startswith(prefix) and layout.is_pack(key))
+        # Packs are taken in the order of their names, so their segments' numbers overlap.
+        runs = ({key: values[key] for key in run} for run in _whole_runs(keys, PACKS))
+        for run in itertools.chain([in_range_of(segment, values)], runs):
+            made, data = Segment.of(segment.series, segment.first, segment.last, run)
+            if made == segment:
+                return data
+        return None
+
+    return cut
 
 
 def expired(index: Sequence[Segment], settings: Settings) -> list[Segment]:

@@ -16,7 +16,7 @@ from lowmere.errors import UserError
 from lowmere.runtime.files import replacing
 from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
-from lowmere.store.archiver import expired
+from lowmere.store.archiver import expired, in_range_of, numbers_in
 from lowmere.store.audit import AuditKind, CapsEntry
 from lowmere.store.backup import Backup, awaits_votes, per_feeder
 from lowmere.store.draws import KEPT_DAYS, Draws
@@ -32,7 +32,6 @@ from lowmere.store.segments import (
     per_series,
     segments_in,
     series_of,
-    values_in,
 )
 from lowmere.store.versions import digests_in
 
@@ -59,8 +58,10 @@ def with_segments_opened(live: Values, saved: Values, source: Source) -> tuple[V
 
     def open_all(segments: Iterable[Segment]) -> None:
         for segment in segments:
-            data = source(segment)
-            found = values_in(data) if data else ours.in_range_of(segment) | theirs.in_range_of(segment)
+            if data := source(segment):
+                found = segment.values_in(data)
+            else:
+                found = in_range_of(segment, ours.values) | in_range_of(segment, theirs.values)
             ours.take(segment, found)
             theirs.take(segment, found)
 
@@ -92,32 +93,17 @@ class _Side(NamedTuple):
         """Those that may hold any of these keys."""
         numbers = defaultdict[str, list[int]](list)
         for key, value in values.items():
-            numbers[series_of(key)] += _numbers_in(key, value)
+            numbers[series_of(key)] += numbers_in(key, value)
         for series, wanted in numbers.items():
             wanted.sort()
             for each in list(self.shut[series]):
                 if bisect_left(wanted, each.first) < bisect_right(wanted, each.last):
                     yield each
 
-    def in_range_of(self, segment: Segment) -> dict[str, bytes]:
-        prefix = layout.CHANGES if segment.series == AUDIT else f"{layout.ROOT}{segment.series}/"
-        return {
-            key: value
-            for key, value in self.values.items()
-            if key.startswith(prefix)
-            and any(segment.first <= each <= segment.last for each in _numbers_in(key, value))
-        }
-
     def take(self, segment: Segment, found: Values) -> None:
         if segment in self.shut[segment.series]:
             self.shut[segment.series].remove(segment)
             self.values.update({key: found[key] for key in found if key not in self.values})
-
-
-def _numbers_in(key: str, value: bytes) -> list[int]:
-    with contextlib.suppress(Malformed, ValueError, IndexError):
-        return list(digests_in({key: value})) if layout.is_pack(key) else [number_of(key)]
-    return []
 
 
 def _last_change_number(values: Values) -> int:

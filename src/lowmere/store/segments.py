@@ -29,6 +29,7 @@ MAX_BYTES = 256 * 2**20  # of a segment's content; far more than any holds
 MAX_NUMBERS = 1000  # likewise, whatever a thief has put in the index
 AUDIT = "changes/all"  # The audit log's series. Every other is KIND/FEEDER, as in its keys.
 DIGEST = "[0-9a-f]{32}"
+_FILLED = "filled"
 _KEY = re.compile(
     rf"{layout.SEGMENTS}((?:changes|draws|evidence|versions)/[^/]+)/(\d{{20}})-(\d{{20}})-({DIGEST})",
     re.ASCII,
@@ -64,6 +65,11 @@ class Segment(NamedTuple):
         return self.series.partition("/")[0]
 
     @property
+    def prefix(self) -> str:
+        """What each of the keys that it holds begins with."""
+        return layout.CHANGES if self.series == AUDIT else f"{layout.ROOT}{self.series}/"
+
+    @property
     def numbers(self) -> range:
         """A segment of evidence or draws has every one of these."""
         return range(self.first, self.last + 1)[:MAX_NUMBERS]
@@ -71,6 +77,11 @@ class Segment(NamedTuple):
     def is_in(self, data: bytes) -> bool:
         """Whether these are the bytes of its file."""
         return _digest(_content(data)) == self.digest
+
+    def values_in(self, data: bytes) -> dict[str, bytes]:
+        """The values of its series in its file, to which a thief may have added others. Raises Malformed."""
+        found = decode(_content(data), dict[str, bytes])
+        return {key: value for key, value in found.items() if key.startswith(self.prefix)}
 
     def missing(self) -> MissingHistory:
         """The error to raise if it can't be had."""
@@ -96,12 +107,7 @@ def any_of(sources: Sequence[Source]) -> Source:
 
 async def fetch_values(segment: Segment, fetch: Fetch) -> dict[str, bytes]:
     """The keys and values that a segment holds."""
-    return await asyncio.to_thread(values_in, await fetch(segment))
-
-
-def values_in(data: bytes) -> dict[str, bytes]:
-    """The keys and values in a segment's file. Raises Malformed."""
-    return decode(_content(data), dict[str, bytes])
+    return await asyncio.to_thread(segment.values_in, await fetch(segment))
 
 
 def series_of(key: str) -> str:
@@ -136,10 +142,9 @@ def per_series(keys: Iterable[str]) -> defaultdict[str, list[Segment]]:
 
 
 class Lacking(Struct, frozen=True):
-    """A replica's note that its disk lacks some segments."""
+    """A replica's note that its disk lacks some segments, which no replica that answers has."""
 
     count: int
-    is_fetching: bool  # or else no replica that answers has them
 
 
 def lacking_in(items: Iterable[Item]) -> dict[str, Lacking]:
@@ -154,18 +159,24 @@ def lacking_in(items: Iterable[Item]) -> dict[str, Lacking]:
 class SegmentFolder:
     """A folder of segments' files. Its methods block, and raise OSError."""
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
+    def __init__(self, locate: Callable[[], Path]) -> None:
+        self._locate = locate
 
     @classmethod
     def on_disk(cls, data_dir: str) -> "SegmentFolder":
         """A replica's own."""
-        return cls(Path(data_dir, "history"))
+        return cls(lambda: Path(data_dir, "history"))
 
     @classmethod
     def beside(cls, copy: Path) -> "SegmentFolder":
-        """That of an outside copy."""
-        return cls(Path(f"{copy}.history"))
+        """That of an outside copy, and of its `.kept-N` files. A link to the copy is followed."""
+        named = Path(re.sub(r"\.kept-\d+$", "", str(copy)))
+        return cls(lambda: Path(f"{os.path.realpath(named)}.history"))
+
+    @property
+    def path(self) -> Path:
+        """Where it is."""
+        return self._locate()
 
     def file(self, kind: str, digest: str) -> Path:
         """Where a segment is, if it is here."""
@@ -182,21 +193,47 @@ class SegmentFolder:
         """Returns once the segment is on the disk."""
         file = self.file(segment.kind, segment.digest)
         for folder in reversed(file.parents[:3]):
-            with contextlib.suppress(FileExistsError):
-                folder.mkdir(mode=0o700)
-                sync_folder(folder.parent)
+            _make_folder(folder)
         with record_log.replacing(file) as opened:
             opened.write(data)
 
+    def filled_from(self, source: Source) -> Source:
+        """A source of this folder's segments. One that it lacks is first saved here, if `source` has it."""
+
+        def read(segment: Segment) -> bytes | None:
+            if not (data := self.read(segment)) and (data := source(segment)):
+                self.write(segment, data)
+            return data
+
+        return read
+
     def digests(self) -> set[str]:
         """Of the segments that have a file."""
-        return {name for _, _, names in os.walk(self.path) for name in names}
+        return {name for _, _, names in os.walk(self.path) for name in names} - {_FILLED}
+
+    def is_filled(self) -> bool:
+        """Whether it is marked as holding every segment that can be had. The mark goes if the folder does."""
+        return os.path.exists(self.path / _FILLED)  # noqa: PTH110 (It raises nothing.)
+
+    def mark(self, is_filled: bool) -> None:
+        """Sets that mark. It is not synced, since each start of the replica clears it."""
+        if is_filled:
+            _make_folder(self.path)
+            (self.path / _FILLED).touch()
+        elif self.is_filled():
+            (self.path / _FILLED).unlink(missing_ok=True)
 
     def delete_old(self, kind: str, before_s: float, indexed: set[str]) -> None:
         """Deletes the files of a kind that the index does not name, if they were written before that time."""
         for file in self.path.glob(f"{kind}/??/[!.]*"):
             if file.name not in indexed and file.stat().st_mtime < before_s:
                 file.unlink()
+
+
+def _make_folder(folder: Path) -> None:
+    with contextlib.suppress(FileExistsError):
+        folder.mkdir(mode=0o700)
+        sync_folder(folder.parent)
 
 
 def _content(data: bytes) -> bytes:

@@ -65,7 +65,7 @@ async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
             call.clock.now_s(),
             force=force,
             conditions=conditions,
-            source=History(call.config).source(),
+            source=History(call.config).source_with(backup.values),
         )
     except StoreChanged:
         raise Stale from None

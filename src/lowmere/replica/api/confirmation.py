@@ -48,6 +48,7 @@ from lowmere.store.feeder_log import Tip, last_outcome, overrides_in
 from lowmere.store.latest_keys import read_undisputed_claims
 from lowmere.store.pages import read_span
 from lowmere.store.recovery_marker import first_unused_round, marker_in
+from lowmere.store.segments import index_from, segments_in, series_of
 
 routes = Routes(use_the_clock=True)
 PATH = "/api/v1/replicas/confirmation"
@@ -235,7 +236,8 @@ async def _price_runs(client: Client, now: int) -> list[PriceRun]:
 async def _last_stored_round(client: Client, keys: layout.FeederKeys, settings: Settings) -> int:
     """The highest round in a feeder's records. A thief may have stored one that has yet to begin."""
     newest = (Get(key(0), key(layout.LAST), 1, descending=True) for key in (keys.entry, keys.evidence))
-    tips, heads, logged, evidence = await client.read(Get(keys.tip), Get(keys.head), *newest)
+    moved = index_from(series_of(keys.evidence(0)))
+    tips, heads, index, logged, evidence = await client.read(Get(keys.tip), Get(keys.head), moved, *newest)
     starts_s = [last_outcome(head.value).start_s for head in heads]
     return max(
         value_of(tips, Tip, Tip()).round,
@@ -243,5 +245,6 @@ async def _last_stored_round(client: Client, keys: layout.FeederKeys, settings: 
         *(settings.round_at(start_s + settings.round_s / 2) for start_s in starts_s),
         *(int(entry.key.split("/")[-2]) for entry in logged),
         *(int(each.key.split("/")[-1]) for each in evidence),
+        *(each.last for each in segments_in(item.key for item in index)),
         *(decode(head.value, Head).withdrawn_from - 1 for head in heads),
     )

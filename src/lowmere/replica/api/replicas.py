@@ -27,7 +27,6 @@ from lowmere.store.etcd.member_list import MemberList, read_member_list
 from lowmere.store.etcd.membership import Admin, Membership
 from lowmere.store.etcd.reconfigure import against_adding, against_removing, against_replacing, unsettled
 from lowmere.store.etcd.status import Status, SupervisorClient
-from lowmere.store.segments import lacking_in
 from lowmere.store.votes import loses_its_version, read_lone_history
 
 routes = Routes()
@@ -114,7 +113,7 @@ async def list_replicas(call: RequestContext) -> Replicas:
         if (each.state, each.list_number) == ("voting", kept.replicas.number)
     }
     unready = [peer.name for peer in member_list.peers if peer.name not in working & voting]
-    fetching = [] if unready else await _fetching_history(call, member_list)
+    fetching = [] if unready else await _fetching_history(call, member_list, found)
     is_changing = not unready and not await _has_every_member_settled(member, member_list)
     return Replicas(
         not (unready or is_changing or fetching),
@@ -127,9 +126,14 @@ async def list_replicas(call: RequestContext) -> Replicas:
     )
 
 
-async def _fetching_history(call: RequestContext, member_list: MemberList) -> list[str]:
-    notes = lacking_in(*await call.client.read(under(layout.LACKING)))
-    return [name for name, note in notes.items() if note.is_fetching and member_list.named(name)]
+async def _fetching_history(
+    call: RequestContext, member_list: MemberList, found: dict[str, Status]
+) -> list[str]:
+    """The listed replicas that have yet to say that they hold all the history, if any has left the store."""
+    (index,) = await call.client.read(under(layout.SEGMENTS, limit=1))
+    return [
+        name for name, each in found.items() if index and member_list.named(name) and not each.has_history
+    ]
 
 
 def _history_advice(names: Sequence[str]) -> str:
@@ -330,7 +334,7 @@ async def _change(
     if not is_stolen:
         _check_revokes_no_other(listed, kept.replicas, found.keys() - {peer.name})
         await refuse_to_lose_a_version(call, kept.replicas, listed)
-        if is_removal and peer.name in found and (fetching := await _fetching_history(call, changed)):
+        if is_removal and peer.name in found and (fetching := await _fetching_history(call, changed, found)):
             raise Conflict(_history_advice(fetching))
     if is_newcomer and len(member_list.peers) == 1:
         history, unchanged = await read_lone_history(call.client, MemberDisk(member).recovery_epoch())

@@ -143,7 +143,7 @@ def copy_alarms(
             yield Alarm(
                 AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: it can't write its outside copy. See its log."
             )
-        if name in lacking and not lacking[name].is_fetching:
+        if name in lacking:
             text = f"{name}: no replica that answers has {lacking[name].count} of the files of old history."
             yield Alarm(AlarmKind.HISTORY_MISSING, text)
 

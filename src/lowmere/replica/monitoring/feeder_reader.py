@@ -42,6 +42,7 @@ from lowmere.store.client import Client, Get, value_of
 from lowmere.store.credentials import read_register
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
+from lowmere.store.segments import Fetch
 from lowmere.store.tables import Table, refresh
 
 MOST_ROUNDS_BEHIND = 2  # that a progress record may be, and still be taken for one about to be replaced
@@ -62,10 +63,10 @@ class FeederReader:
     """Reads the feeders' health, and keeps what their details need."""
 
     def __init__(
-        self, cluster_key: bytes, listings: Listings, detector: FailureDetector, clock: Clock
+        self, cluster_key: bytes, listings: Listings, detector: FailureDetector, clock: Clock, fetch: Fetch
     ) -> None:
         self._listings, self._detector, self._clock = listings, detector, clock
-        self._decisions = LastDecisions(cluster_key)
+        self._decisions = LastDecisions(cluster_key, fetch)
         self._faulty = FaultyFarms()
         self._records = _Records(
             Table.of(layout.OWNERS, WorkerId),

@@ -1,8 +1,10 @@
 """How each feeder's last round ended. Its evidence is large, so a signed round's is read only once."""
 
 import asyncio
+import contextlib
 import math
 import time
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, value_of
 from lowmere.store.feeder_log import count_evidence, read_evidence
+from lowmere.store.segments import Fetch, MissingHistory, no_history
 from lowmere.store.votes import read_head
 
 MOST_NAMED = 20
@@ -41,8 +44,8 @@ class LastDecision(NamedTuple):
 class LastDecisions:
     """Reads and keeps each feeder's last decision."""
 
-    def __init__(self, cluster_key: bytes) -> None:
-        self._cluster_key = cluster_key
+    def __init__(self, cluster_key: bytes, fetch: Fetch = no_history) -> None:
+        self._cluster_key, self._fetch = cluster_key, fetch
         self._decisions: dict[str, LastDecision] = {}
 
     def known(self, feeder_id: str, round: int, roster_revision: int) -> LastDecision | None:
@@ -64,9 +67,11 @@ class LastDecisions:
         if not (stored := await read_head(client, keys, self._cluster_key, until_s)):
             return None
         outcome, is_signed = stored.outcome, stored.is_signed
-        found = await read_evidence(client, feeder_id, outcome.round, limit=1)
-        # That round may have been withdrawn.
-        if not (found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)):
+        read, found = partial(read_evidence, client, feeder_id, limit=1, fetch=self._fetch), []
+        with contextlib.suppress(MissingHistory):  # It has its own alarm, which must still be shown.
+            # That round may have been withdrawn, and the one before it may have left the store by then.
+            found = await read(outcome.round) or await read(newest_first=True)
+        if not found:
             return None
         evidence, verdict = found[0], found[0].verdict
         marks = (await client.read(Get(keys.unsigned(evidence.round))))[0] if stored.is_given_up else ()

@@ -13,6 +13,7 @@ from lowmere.alarms import Alarm
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.history import History
 from lowmere.replica.monitoring.diagnosis import (
     NO_QUORUM,
     RESTORING,
@@ -80,7 +81,9 @@ class Monitor:
         self._looked_s = -math.inf
         self._source = self._member.local_client_url  # the member that last answered
         self._listings = Listings()
-        self._feeders = FeederReader(bytes.fromhex(config.cluster_key), self._listings, self._detector, clock)
+        self._feeders = FeederReader(
+            bytes.fromhex(config.cluster_key), self._listings, self._detector, clock, History(config).fetch
+        )
 
     async def close(self) -> None:
         """Close its connections."""

@@ -37,6 +37,7 @@ from lowmere.store.etcd.start_policy import Observation, awaited_by_best_log, bl
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.steps import Action, NextStep
 from lowmere.store.etcd.wal_records import Damaged
+from lowmere.store.segments import SegmentFolder
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +54,9 @@ class Supervisor:
     def __init__(self, config: MemberConfig, copy_doubt: str = "") -> None:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config, self._own = config, OwnMember(config)
-        self._copy_doubt = copy_doubt
+        self._copy_doubt, self._history = copy_doubt, SegmentFolder.on_disk(config.data_dir)
+        with contextlib.suppress(OSError):  # A disk that can't be written never votes.
+            self._history.mark(is_filled=False)  # It may be an old one.
         self.recovery_began = asyncio.Event()  # The store may then have gone back.
         self._turn_lock = asyncio.Lock()
         self._proofs = HeldProofs()
@@ -67,7 +70,10 @@ class Supervisor:
     def status(self) -> Status:
         """What this replica tells the others and the operator."""
         return replace(
-            self._own.status, copy_doubt=self._copy_doubt, write_fault=self._own.disk.write_fault()
+            self._own.status,
+            copy_doubt=self._copy_doubt,
+            write_fault=self._own.disk.write_fault(),
+            has_history=self._history.is_filled(),
         )
 
     def set_copy_doubt(self, doubt: str) -> None:
