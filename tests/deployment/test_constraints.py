@@ -60,7 +60,8 @@ async def through_a_step_and_sudden_sun(yards):
     async def highest(figure, seconds):
         return max([await asyncio.sleep(1, figure()) for _ in range(seconds)])
 
-    async with connected(*(yard.farm for yard in yards)), in_background(*(yard.run() for yard in yards)):
+    running = [each for yard in yards for each in (yard.run(), yard.farm.keep_repeating())]
+    async with connected(*(yard.farm for yard in yards)), in_background(*running):
         await until(lambda: branch_kw() > 0.7 * BRANCH_KW)
         for yard in yards[:10]:
             yard.demand_kw = 38.0

@@ -319,7 +319,7 @@ NO_LIVE_SUM = Bug(
     "",
     "farm/round_client.py",
     "return replace(hello, live_sum",
-    "self.machine.live.ready = lambda: None",
+    "ready = None",
     set(),
 )
 
