@@ -147,9 +147,8 @@ class Epoch:
     def _offer(self, now_s: float, card: SignedMaskKey, pads: SharedPads, relay: str = "") -> None:
         self.queue.came(now_s, card.site_id)
         if (place := self._places.get(card.site_id)) is not None:
-            self.checks.add(
-                now_s, Offer(card, self.plan.range_at(place), pads, self.plan.section_at(place), relay)
-            )
+            offer = Offer(card, self.plan.range_at(place), pads, self.plan.section_at(place), relay)
+            self.checks.add(now_s, offer, are_more_to_ask=bool(self.queue.undealt))
         if self.checks.offers and (self.queue.is_empty or now_s >= self.checks.due_s):
             self.check_batch()
 
@@ -225,10 +224,12 @@ class Epoch:
         return self._add_part(tick, lambda: self.keepers.add_answer(keeper, totals))
 
     def end_tick(self, connected: Container[str]) -> None:
-        """Stop waiting for the keepers. One with no session is not blamed for a sketch that it owes."""
-        self.keepers.end_tick(
-            bool(self._asked), lambda each: each in connected and self.checks.is_behind(each)
-        )
+        """Stop waiting for the keepers. One with no session is not blamed for a sketch that it owes.
+
+        Nor is any while farms wait to be dealt to: the link may be full, and a new deal would keep it so.
+        """
+        blamed = () if self.queue.undealt else connected
+        self.keepers.end_tick(bool(self._asked), lambda each: each in blamed and self.checks.is_behind(each))
         self.checks.end_tick()
         self._asked = None
 

@@ -14,11 +14,16 @@ from lowmere.core.protocol.live_sum.messages import (
     StockQuery,
     StockSketch,
 )
+from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.aggregator import Batch, Offer
 from lowmere.core.secagg.live.shares import STOCKS_PER_FARM, Terms
 
 BATCH_WAIT_S = 1.0  # from a batch's first stock, for those of the other farms that were dealt to
-STALLED_S = 5.0  # with no stock asked for or handed in, after which the rest are no longer awaited
+# While farms still wait to be asked, later batches wait this long. A batch of one costs more than its stock.
+SLOW_BATCH_WAIT_S = 10.0
+# With no stock asked for or handed in for so long, the rest are no longer awaited. That doubles, up to the
+# second figure, whenever one of those comes after all.
+STALLED_S, LONGEST_STALL_S = 5.0, 40.0
 
 Send = Callable[[list[str], LiveToFarm], None]
 Passed = list[tuple[int, Offer]]  # stocks whose proofs have just passed, each after its number
@@ -35,6 +40,8 @@ class DealQueue:
         self.busy_tick = 0  # the last that began while a farm was waiting to be asked
         self._dealt: set[str] = set()  # whose stocks are awaited
         self._progress_s = -math.inf  # when one of those was last asked for, or came
+        self._given_up: set[str] = set()
+        self._stalled_s = STALLED_S
 
     def take(self, now_s: float, most: int) -> list[str]:
         """At most so many farms to ask now."""
@@ -47,7 +54,8 @@ class DealQueue:
 
     def awaited(self, now_s: float) -> set[str]:
         """The farms whose stocks are still expected."""
-        if now_s - self._progress_s >= STALLED_S:
+        if now_s - self._progress_s >= self._stalled_s:
+            self._given_up |= self._dealt
             self._dealt.clear()
         return self._dealt
 
@@ -61,6 +69,9 @@ class DealQueue:
         if site_id in self._dealt:
             self._dealt.remove(site_id)
             self._progress_s = now_s
+        elif site_id in self._given_up:
+            self._given_up.remove(site_id)
+            self._stalled_s = min(2 * self._stalled_s, LONGEST_STALL_S)
 
     def reported(self, site_id: str) -> None:
         """Note a farm's report."""
@@ -94,13 +105,14 @@ class StockChecks:
         """Whether a farm may have another stock."""
         return len(self.names.get(site_id, ())) < STOCKS_PER_FARM
 
-    def add(self, now_s: float, offer: Offer) -> None:
+    def add(self, now_s: float, offer: Offer, *, are_more_to_ask: bool = False) -> None:
         """Take a new stock for the next batch, if its farm may have another."""
         site_id = offer.card.site_id
         if self.may_add(site_id) and offer.pads.name not in self.names.setdefault(site_id, set()):
             self.names[site_id].add(offer.pads.name)
             self.offers.append(offer)
-            self.due_s = min(self.due_s, now_s + BATCH_WAIT_S)
+            wait_s = SLOW_BATCH_WAIT_S if are_more_to_ask and self._count >= MIN_SUM else BATCH_WAIT_S
+            self.due_s = min(self.due_s, now_s + wait_s)
         if len(self.offers) == STOCKS_PER_QUERY:
             self.due_s = now_s
 
