@@ -28,8 +28,11 @@ The owner's replica and the one with the most other farms were paused for 50 s, 
 
 | | UDP | UDP dropped |
 |---|---|---|
-| no meter: grants that lapsed | 0 of 36 | NOUDP |
+| no meter: grants that lapsed | 0 of 36 | 0 of 35; one unknown |
 | two meters | 0 of 36 | 0 of 36 |
+
+A farm's status shows its signal only while it has an award. The unknown farm's award ended at a quarter-hour, 18 s into the pause.
+Upgrading three replicas of the last release in turn, with two farms before and three after, lapsed no grant.
 
 On whole nodes, between rounds, with IPv4 headers and in MB for 31 days:
 
@@ -61,4 +64,5 @@ Under about 4,000 farms it doesn't wait. While farms may be waiting, a round is 
 
 - `test_farms_line.py` counts datagrams too. Its limits are tighter: 95 and 150 MB in place of 150 for the least, and 13 s in place of 20.
 - `test_outages.py` looked at `status` as soon as batteries charged after the quarter-hour's end, which can be before its first signal. It now looks 12 s after the end, where it used to allow up to 60.
-- The rig of the live sum judged a reading by a farm's last sample of a tick. It now goes by the sample of that reading's epoch.
+- The rig of the live sum judged a reading by a farm's last sample of a tick. It now goes by the sample under the stock that the reading counts.
+- Two planted provocations in `test_planted_live_bugs.py` moved with the code that they change.

@@ -11,8 +11,10 @@ from lowmere.client.dials import REDIAL_AFTER, Dials
 from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
 from lowmere.replica.link.batches import SILENT_BEATS, SLOW_BEATS, Link, Wire
 from lowmere.runtime.pki.tls import trusting
+from tests.open_bugs import still_open
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
 
@@ -69,3 +71,22 @@ def test_a_cold_start_on_a_slow_link_holds_up_no_reply_for_a_whole_tick():
     waits_s = share_one_link(feeder := Feeder(60), stocks_per_s=3)
     feeder.run(3)
     assert max(waits_s) < PERIOD_S
+
+
+def test_a_deal_that_is_still_going_on_is_not_begun_again_for_late_sketches():
+    def delay_s(farm, reply) -> float:
+        is_first_sketch = isinstance(reply, StockSketch) and not reply.first
+        return 45.0 if is_first_sketch else 2.0 * isinstance(reply, PadStock)
+
+    (feeder := Feeder(100)).delay_s = delay_s
+    feeder.datagram_delays_s = lambda farm, message: [0.0]
+    assert not feeder.run(18)[-1].absent.any() and feeder.owner.deals.count == 1
+
+
+@still_open("keepers whose datagrams a full link drops seem to have failed, so the feeder is dealt again")
+def test_a_link_that_drops_a_third_of_its_datagrams_is_given_no_more_deals_to_carry():
+    feeder = Feeder(40)
+    feeder.run(3)
+    feeder.datagram_delays_s = lambda farm, message: [0.5] * (feeder.rng.random() > 1 / 3)
+    feeder.run(180)
+    assert feeder.owner.deals.count == 1

@@ -55,8 +55,8 @@ class Farm:
         self.is_silent = False  # Its line is down, but the owner has not been told.
         self.free_s = {True: 0.0, False: 0.0}  # by direction, since a connection keeps its order
         self.sent_kw: dict[int, float] = {}  # by tick
-        # By tick and epoch, with its share: a farm that gets a stock in mid-tick samples again for that.
-        self.shared_kw: dict[tuple[int, int], tuple[object, float]] = {}
+        # By tick, and by epoch and stock: a farm that gets a stock in mid-tick samples again for that.
+        self.shared_kw: dict[int, dict[tuple[int, int], float]] = {}
         self.restart()
 
     def restart(self) -> None:
@@ -83,8 +83,8 @@ class Farm:
             if has_value or reply.tick not in self.sent_kw:
                 self.sent_kw[reply.tick] = self.feeder.kw[self.place]
             for share in reply.shares if isinstance(reply, TickReport) else ():
-                if self.shared_kw.get((reply.tick, share.epoch), [None])[0] != share:
-                    self.shared_kw[reply.tick, share.epoch] = share, self.feeder.kw[self.place]
+                by_stock = self.shared_kw.setdefault(reply.tick, {})
+                by_stock.setdefault((share.epoch, share.number), self.feeder.kw[self.place])
         if (due_s := self.machine.report_due_s) != self._timer_s and due_s < math.inf:
             self._timer_s = due_s
             self.feeder.after(due_s - self.feeder.now_s, self._report)
@@ -127,7 +127,7 @@ class Feeder:
         self.last_said: dict[str, LiveFromFarm] = {}
         self.last_relayed: dict[str, tuple[TickReport, float]] = {}  # as relays replay them to a new owner
         self.readings: list[SumReading] = []
-        self._read_epochs: dict[int, int] = {}  # of each reading, by its id
+        self._read_stocks: dict[int, set[tuple[int, int]]] = {}  # that each reading counts, by its id
         self.read_s: list[float] = []
         self.refusals: list[tuple[str, str]] = []
         self.log: list[tuple[str, LiveToFarm | LiveFromFarm]] | None = None
@@ -228,10 +228,11 @@ class Feeder:
         counted = [
             each for each in self.farms if reading.age[each.place] != NOT_COUNTED and each is not without
         ]
-        epoch, true_kw = self._read_epochs.get(id(reading)), 0.0
+        stocks, true_kw = self._read_stocks.get(id(reading), ()), 0.0
         for farm in counted:
             tick = reading.tick - int(reading.age[farm.place])
-            true_kw += farm.shared_kw.get((tick, epoch), (None, farm.sent_kw[tick]))[1]
+            shared_kw = (kw for stock, kw in farm.shared_kw.get(tick, {}).items() if stock in stocks)
+            true_kw += next(shared_kw, farm.sent_kw[tick])
         return round((reading.total_kw - true_kw) * TOP_LEVEL) / TOP_LEVEL
 
     def send(self, farm: Farm, reply: LiveFromFarm) -> None:
@@ -264,7 +265,9 @@ class Feeder:
     def _read(self, reading: SumReading | None) -> None:
         if reading:
             self.readings.append(reading)
-            self._read_epochs[id(reading)] = self.owner.deals.epochs[0].terms.epoch
+            epoch = self.owner.deals.epochs[0]
+            numbers = epoch._asked.entry.reports()[0].tolist()
+            self._read_stocks[id(reading)] = {(epoch.terms.epoch, number) for number in numbers}
             self.read_s.append(self.now_s)
         self._flush()
 
