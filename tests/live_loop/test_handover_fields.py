@@ -16,6 +16,7 @@ from lowmere.core import live
 from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.record import DrawRecord
+from lowmere.core.live.regulator import Measurement
 from lowmere.core.protocol.codec import decode, encode
 from tests.live_loop.feeder_model import BOTH, FeederModel
 from tests.live_loop.test_bad_meters import after, dated_as_new
@@ -249,3 +250,11 @@ def test_the_next_owner_allows_for_a_delay_that_is_too_short_for_an_alarm():
         feeder.run(95)
     allowed_s = feeder.live.state.meters.lag.allowed_s
     assert feeder.change_owner().live.state.meters.lag.allowed_s == allowed_s >= 10
+
+
+def test_an_objection_and_a_confirmed_overload_bind_an_owner_whose_clock_is_behind():
+    (case := objecting()).change_owner()
+    checking = case.loop.state.sums["mill"].checking
+    checking.confirmed, seen = (case.now_s, 100.0), Measurement(0.0, 500.0, 0.0, 200.0, 0.0, 0.0, 0.0)
+    assert checking.is_doubted(case.now_s - 45)
+    assert checking.judged(case.now_s - 45, seen, 1000.0).unsure_kw == -100

@@ -6,6 +6,7 @@ import pytest
 from lowmere.core.live.gain_check import GainCheck, Pair
 from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
+from tests.live_loop.feeder_model import FeederModel
 
 CAP_KW, LOAD_KW, CHARGING_KW, NOISE_KW = 13_450.0, 6_800.0, 5_500.0, 200.0  # as on 269 homes in autumn
 
@@ -18,7 +19,7 @@ def convicted_after_h(gain: float, hours: int, seed: int = 0, cuts: list[bool] |
     for tick, (error_kw, read) in enumerate(zip(errors_kw.tolist(), gains.tolist(), strict=True)):
         now_s, kw = tick * TICK_S, charging_kw.pop(0)
         summed = SumReading(Quantity.BATTERY, tick, now_s, kw + error_kw, NOISE_KW, ages, zeros, zeros)
-        check.note(now_s, Pair(summed, read * (LOAD_KW + kw), now_s), battery_kw, CAP_KW)
+        check.note(now_s, Pair(summed, read * (LOAD_KW + kw), now_s), battery_kw, CAP_KW, CAP_KW)
         if check.gain < 1:
             return now_s / 3600
         charging_kw.append(0.0 if check.wants_a_cut(now_s, 2 * TICK_S) else CHARGING_KW)
@@ -51,3 +52,13 @@ def test_meters_that_are_ahead_of_the_sum_are_not_taken_for_late_when_probes_rep
         summed = SumReading(Quantity.BATTERY, tick, tick * TICK_S, summed_kw, NOISE_KW, ages, zeros, zeros)
         lag.match(summed, LOAD_KW + kw, CAP_KW)
         assert not lag.hidden_s
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_noise_under_a_cap_of_almost_0_is_not_taken_for_a_delay_or_for_drifting_load(seed):
+    feeder = FeederModel(seed=seed)
+    feeder.set_cap(1.0)
+    for _ in range(30):
+        feeder.run(60)
+        assert not feeder.live.state.meters.lag.hidden_s
+    assert feeder.live.state.meters.gain_check.drift < 0.05

@@ -316,6 +316,10 @@ def test_a_cap_that_no_round_has_checked_voids_the_awards_and_the_last_rounds_wo
         safety, signal = page.locator("#safety"), page.locator("#signal")
         expect(signal).to_contain_text("Awarded")
         expect(safety).to_contain_text("all that it allows fits under the cap")
+        site_id = ROOMY.sites[0].site_id
+        coop.ask("caps", "add", "feeder", 5, "--export", "--site", site_id, "--insist")
+        expect(page.locator("body")).to_contain_text(f"Export cap of 5 kW on site {site_id}")
+        assert "not checked" not in safety.inner_text() and not page.locator("#day li.cut").count()
         coop.ask("caps", "add", "feeder", 400)
         expect(safety).to_contain_text("under a higher cap than the one in force")
         expect(safety).to_contain_text("At 50% of the cap now")

@@ -14,6 +14,7 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, cap_in_force_kw
 from lowmere.errors import UserError
 from lowmere.provision.caps_file import read_caps
+from lowmere.replica.openadr.follower import first_lowered
 from lowmere.runtime.tables.cells import BadInput
 from tests.seeding import drawn
 
@@ -152,3 +153,12 @@ def test_rows_make_one_schedule_for_each_target_and_rows_with_dates_stay_apart(r
 def test_a_bad_row_is_named(read, text, words):
     with pytest.raises(BadInput, match=f"caps.csv.*({words})"):
         read(text)
+
+
+def test_an_events_cap_is_seen_to_lower_the_cap_once_a_schedules_lower_period_ends():
+    now, schedule = 20_000 * DAY, CapSchedule((Period("00:00", "00:30", cap_kw=10),), "UTC")
+    before, event = (
+        TemporaryCap(now, NO_END, 10, 0, schedule=schedule),
+        TemporaryCap(now, now + 8, 30, 0, "e"),
+    )
+    assert first_lowered([before], [event], now, 50) == now + 2

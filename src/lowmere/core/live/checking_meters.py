@@ -159,7 +159,7 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
     def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
         """A sum's measurement, with the overload that two meters confirm as load. Call it for each sum."""
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
-        kw = kw if 0 <= now_s - at_s < DOUBTED_S else 0.0
+        kw = kw if abs(now_s - at_s) < DOUBTED_S else 0.0
         is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
         self.missed = (self.missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
         if self.missed == CONFIRMED_AFTER:
@@ -169,7 +169,7 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
 
     def is_doubted(self, now_s: float) -> bool:
         """Whether a meter has lately refused to vouch."""
-        return self.objected_s is not None and 0 <= now_s - self.objected_s < DOUBTED_S
+        return self.objected_s is not None and abs(now_s - self.objected_s) < DOUBTED_S
 
     def freed_kw(self, now_s: float, guard_kw: float, unnoticed_kw: float, response_s: float) -> float:
         """The part of the guard that need not be reserved now."""

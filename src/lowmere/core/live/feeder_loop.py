@@ -213,7 +213,7 @@ class FeederLoop:
             return
         check, figures_kw = meters.gain_check, (head.cap_kw(now_s), head.sums.largest_connection_kw)
         was_kw, was_gain = check.corrected_kw(*figures_kw), check.gain
-        meters.compare(now_s, head.steered_kw, head.cap_kw(now_s))
+        meters.compare(now_s, head)
         missed_kw = max(check.corrected_kw(*figures_kw) - was_kw, 0.0)
         self.state.constraints[IMPORT].regulator.make_up(now_s, missed_kw)
         for own in self.state.constraints.values() if check.gain < was_gain == 1 else ():

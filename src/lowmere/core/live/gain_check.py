@@ -179,12 +179,12 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
                 self.probes.pop()
             self._test = _Test(self._test.is_first, self._test.is_routine)
 
-    def note(self, now_s: float, pair: Pair, battery_kw: Floats, cap_kw: float) -> None:
-        """Take a tick's figures. `battery_kw` is by farm."""
+    def note(self, now_s: float, pair: Pair, battery_kw: Floats, cap_kw: float, usual_kw: float) -> None:
+        """Take a tick's figures. `battery_kw` is by farm. The load's drift is a part of the usual cap."""
         if len(battery_kw) != len(self._battery_kw):
             self._last = self._level = self._test = None
         last, self._last, self._battery_kw, reading = self._last, pair, battery_kw, pair.batteries
-        sigma_kw = self._jump_sigma_kw(reading, cap_kw, 0.0)
+        sigma_kw = self._jump_sigma_kw(reading, usual_kw, 0.0)
         is_full = abs(pair.meter_kw) > FULL * cap_kw
         if is_full and reading.total_kw > TELLING_SIGMAS * sigma_kw:
             self.test_in_s -= TICK_S
@@ -200,13 +200,13 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         if self._test:
             # A sum that is a tick behind the meters still looks steady when they have begun to move.
             is_level = is_steady and abs(pair.meter_kw - last.meter_kw) <= SUSPECT_SIGMAS * sigma_kw
-            self._go_on(now_s, self._test, pair, cap_kw, is_level, can_probe)
+            self._go_on(now_s, self._test, pair, usual_kw, is_level, can_probe)
         if not is_steady:
             return
         if not (self._test and self._test.shown_s < math.inf):  # A probe's edges are no movement of load.
             # One step must not hide the jump that it starts.
             moved_kw = min(abs(pair.meter_kw - last.meter_kw - charged_kw), 2 * sigma_kw)
-            self._learn_drift(moved_kw, reading, cap_kw)
+            self._learn_drift(moved_kw, reading, usual_kw)
         # From a tick before the jump to a tick after it, since meters and farms are not read at one instant.
         level, self._level = self._level, last
         if level and not (self._test or self.is_gross):
@@ -226,16 +226,16 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         has_climbed = charging_kw - least_kw > PROBE_SIGMAS * sigma_kw
         return has_climbed and was_kw - load_kw > SUSPECT_SIGMAS * sigma_kw
 
-    def _learn_drift(self, moved_kw: float, reading: SumReading, cap_kw: float) -> None:
+    def _learn_drift(self, moved_kw: float, reading: SumReading, usual_kw: float) -> None:
         """Take one tick's change in the meters less the sum. The sum's noise does not add up over ticks."""
-        variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / cap_kw**2
+        variance = DRIFT_TICKS * (moved_kw**2 - 2 * reading.noise_kw**2) / usual_kw**2
         self.drift_ticks = min(self.drift_ticks + 1, DRIFT_MEMORY)
         variance = self.drift**2 + (variance - self.drift**2) / self.drift_ticks
         self.drift = math.sqrt(max(variance, LEAST_DRIFT**2))
 
-    def _jump_sigma_kw(self, reading: SumReading, cap_kw: float, span_s: float) -> float:
+    def _jump_sigma_kw(self, reading: SumReading, usual_kw: float, span_s: float) -> float:
         """The standard deviation of a change in the meters less the sum. Load drifts as a random walk."""
-        drift_kw = self.drift * cap_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
+        drift_kw = self.drift * usual_kw * math.sqrt(max(span_s / (DRIFT_TICKS * TICK_S), 1.0))
         return math.hypot(math.sqrt(2) * reading.noise_kw, drift_kw)
 
     def _is_suspect(self, before: Pair, landed: Pair, after: Pair, sigma_kw: float) -> bool:
@@ -259,7 +259,7 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         return (missed if self.probes else abs(missed)) * jump_kw > SUSPECT_SIGMAS * sigma_kw
 
     def _go_on(
-        self, now_s: float, test: _Test, pair: Pair, cap_kw: float, is_steady: bool, can_probe: bool
+        self, now_s: float, test: _Test, pair: Pair, usual_kw: float, is_steady: bool, can_probe: bool
     ) -> None:
         """Take the next of a probe's three pairs, if this is it."""
         if not test.pairs:
@@ -282,7 +282,7 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
                 test.expected_kw *= test.cut
         elif is_steady and not test.cut:
             was_gross = self.is_gross
-            if probe := self._probe(test.pairs[0], test.pairs[1], pair, test.expected_kw, cap_kw):
+            if probe := self._probe(test.pairs[0], test.pairs[1], pair, test.expected_kw, usual_kw):
                 test.probes.append(probe)
                 self.probes = [*self.probes, probe][-POOLS[-1] :]
                 if pair.is_matched:
@@ -306,7 +306,7 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         return surprise < SURPRISE_SIGMAS / (1 + is_against_a_jump) and estimate.gain > GROSS_GAIN
 
     def _probe(
-        self, before: Pair, during: Pair, after: Pair, expected_kw: float, cap_kw: float
+        self, before: Pair, during: Pair, after: Pair, expected_kw: float, usual_kw: float
     ) -> Probe | None:
         """The dips; None if there was too little to cut after all, or farms came or went."""
         cut = during.batteries
@@ -319,7 +319,7 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         present_kw, prompt_kw = self._battery_kw @ ~cut.absent, self._battery_kw @ (cut.age == 0)
         late_kw = sum_kw * float(present_kw / max(prompt_kw, 1e-9) - 1)
         # A dip is the mean of two jumps, which share the sum's noise in the middle.
-        jump_kw = self._jump_sigma_kw(cut, cap_kw, (after.oldest_s - before.oldest_s) / 2)
+        jump_kw = self._jump_sigma_kw(cut, usual_kw, (after.oldest_s - before.oldest_s) / 2)
         sigma_kw = math.sqrt((jump_kw**2 + cut.noise_kw**2) / 2 + late_kw**2 / 4)
         meter_kw = (before.meter_kw + after.meter_kw) / 2 - during.meter_kw
         return Probe(meter_kw, sum_kw + late_kw, sigma_kw, expected_kw / sigma_kw**2)

@@ -9,7 +9,6 @@ from msgspec import Struct, field
 from msgspec.structs import astuple
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.backfill import MeterBackfill
@@ -123,18 +122,18 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         reading, waiting = self.reading, self._charging
         return bool(reading and waiting and reading.oldest_s >= waiting[0].taken_s - SAMPLE_AGE_S)
 
-    def compare(self, now_s: float, battery_kw: Floats, cap_kw: float) -> None:
-        """Check the meters against the last sum whose moment they have reached. `battery_kw` is by farm."""
-        reading, charging = self.reading, self._charging.popleft()
+    def compare(self, now_s: float, head: Constraint) -> None:
+        """Check the meters against the last sum whose moment they have reached."""
+        reading, charging, battery_kw = self.reading, self._charging.popleft(), head.steered_kw
         while self.can_compare:
             charging = self._charging.popleft()
         if not reading or reading.oldest_s - charging.taken_s > TICK_S:
             return
-        if reading.lowest_kw < 0 and is_under(reading.lowest_kw, reading.kw, cap_kw):
+        if reading.lowest_kw < 0 and is_under(reading.lowest_kw, reading.kw, head.nominal_kw):
             self.gain_check.give_up_test(now_s)  # Under export, the higher of two may be the only faulty one.
             return
-        hidden_s, cap_kw = self.lag.hidden_s, max(cap_kw, 1.0)
-        matched = self.lag.match(charging, reading.kw, cap_kw)
+        hidden_s, usual_kw = self.lag.hidden_s, max(head.nominal_kw, 1.0)  # Noise doesn't fall with the cap.
+        matched = self.lag.match(charging, reading.kw, usual_kw)
         if hidden_s != self.lag.hidden_s:
             self.gain_check.restart_test()
         if hidden_s:  # Only a jump can show that they have been mended.
@@ -143,7 +142,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
             pair = Pair(
                 matched, reading.kw, min(reading.oldest_s, charging.taken_s), not self.lag.is_in_doubt
             )
-            self.gain_check.note(now_s, pair, battery_kw, cap_kw)
+            self.gain_check.note(now_s, pair, battery_kw, head.cap_kw(now_s), usual_kw)
         is_wrong = self.gain_check.gain < 1 or self.lag.hidden_s
         self.suspects = (self.suspects or frozenset(self.monitors)) if is_wrong else frozenset()
 

@@ -18,6 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.tariff import HORIZON
 from lowmere.core.protocol.caps import TemporaryCap, cap_in_force_kw
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
@@ -259,6 +260,7 @@ def first_lowered(
 ) -> int | None:
     """The first interval from `now` in which an added cap lowers the cap in force, if there is one."""
     moments = {now, *(cap.start for cap in added), *(cap.end for cap in before)}
+    moments |= {end for cap in before if cap.schedule for _, end, _ in cap.spans(now, now + HORIZON)}
     lowered = (
         each
         for each in moments

@@ -13,11 +13,15 @@ let listed = ""; // the ids of the caps in the list
 let latest = null; // {view, now_s}
 let feederId = null; // that the dialog was opened for, whatever the page has shown since
 
-export const capInWords = ({ cap_kw, start, end, event_id, branch_id }, now_s) =>
-  `${event_id ? "Network operator's cap" : "Cap"} of ${kw(cap_kw)}` +
-  (branch_id ? ` on branch ${branch_id}` : "") +
+export const capInWords = ({ cap_kw, start, end, event_id, branch_id, site_id, direction, schedule }, now_s) =>
+  `${event_id ? "Network operator's cap" : direction === "export" ? "Export cap" : "Cap"} of ${kw(cap_kw)}` +
+  (schedule ? " or more, by a schedule," : "") +
+  (branch_id ? ` on branch ${branch_id}` : site_id ? ` on site ${site_id}` : "") +
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
   ` until ${end ? `${dayAndClock(unixOf(end))} ${zone}` : "cancelled"}`;
+
+/** Whether it holds the whole feeder's import at its `cap_kw`, from its start to its end. */
+export const isPlain = ({ branch_id, site_id, direction, schedule }) => !(branch_id || site_id || schedule) && direction !== "export";
 
 export const soonestFirst = (caps) => caps.toSorted((one, other) => unixOf(one.start) - unixOf(other.start));
 

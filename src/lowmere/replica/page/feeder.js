@@ -1,6 +1,6 @@
 // The panels about one feeder: its safety, its round and its outcomes.
 
-import { capInWords, soonestFirst } from "./caps.js";
+import { capInWords, isPlain, soonestFirst } from "./caps.js";
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
 import { showFarms } from "./farms.js";
@@ -135,11 +135,11 @@ function showProgress(feeder, { round_s }) {
 function daySlots(why, caps) {
   if (!why.firm) return [];
   const first = Math.floor(unixOf(why.start) / SLOT_S);
-  const highest_kw = Math.max(...why.caps_kw);
+  const [highest_kw, plain] = [Math.max(...why.caps_kw), caps.filter(isPlain)];
   return Array.from({ length: DAY }, (_, index) => {
     const [start_s, slot] = [(first + index) * SLOT_S, (first + index) % DAY];
-    const holds = ({ start, end, branch_id }) => !branch_id && unixOf(start) <= start_s && (!end || start_s < unixOf(end));
-    const temporary_kw = Math.min(...caps.filter(holds).map((cap) => cap.cap_kw));
+    const holds = ({ start, end }) => unixOf(start) <= start_s && (!end || start_s < unixOf(end));
+    const temporary_kw = Math.min(...plain.filter(holds).map((cap) => cap.cap_kw));
     return {
       start_s,
       draw_kw: why.summed_kw[slot] ?? 0,
