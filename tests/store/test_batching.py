@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from lowmere.store.batching import MOST_TOGETHER
 from lowmere.store.client import (
+    BadRequest,
     Client,
     Delete,
     Get,
@@ -42,6 +43,8 @@ class Gateway(Client):
         await asyncio.sleep(0.001)
         if self.is_out:
             raise StoreUnavailable("it is out")
+        if any(operation_in(each).key == "/refused" for each in request["success"]):
+            raise BadRequest("etcd refuses it")
         branches = ([*map(operation_in, request[each])] for each in ("success", "failure"))
         result = self.etcd.apply([*map(condition_in, request["compare"])], *branches)
         found = (
@@ -135,6 +138,13 @@ async def test_a_failed_request_fails_each_of_its_callers_and_one_that_left_is_n
     _, *failures = await asyncio.gather(*writes, return_exceptions=True)
     assert [type(each) for each in failures] == [StoreUnavailable] * 2
     assert [len(each["success"]) for each in client.requests] == [2]
+
+
+@pytest.mark.parametrize("operation", [Get, lambda key: Put(key, b"")], ids=["reads", "writes"])
+async def test_a_transaction_that_etcd_refuses_fails_no_other(client, operation):
+    made = (client.txn((), [operation(key)]) for key in ("/a", "/refused", "/b"))
+    first, refused, last = await asyncio.gather(*made, return_exceptions=True)
+    assert isinstance(refused, BadRequest) and first.succeeded and last.succeeded
 
 
 @pytest.mark.cluster

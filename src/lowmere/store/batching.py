@@ -5,12 +5,13 @@ Nested transactions would be simpler, but etcd logs even those that only read, a
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 
-from lowmere.store.replies import Response, TxnReply
+from lowmere.store.replies import BadRequest, Response, TxnReply
 from lowmere.store.witness import Request
 
 MOST_TOGETHER = 64  # transactions in one request
@@ -78,17 +79,19 @@ class Batcher:
 
         requests, send_all = [each.request for each in batch], _read_all if kind.only_reads else _write_all
         try:
-            replies = [await send(requests[0])] if len(batch) == 1 else await send_all(requests, send)
+            replies = {0: await send(requests[0])} if len(batch) == 1 else await send_all(requests, send)
         except Exception as error:
             for each in batch:
                 if not each.reply.done():
                     each.reply.set_exception(error)
             return
-        for count, (each, reply) in enumerate(zip(batch, replies, strict=True), 1):
-            if not each.reply.done():
-                each.reply.set_result(reply)
+        for count, (at, reply) in enumerate(sorted(replies.items()), 1):
+            if not batch[at].reply.done():
+                batch[at].reply.set_result(reply)
             if count % WOKEN_AT_ONCE == 0:
                 await asyncio.sleep(0)
+        left = [each for at, each in enumerate(batch) if at not in replies and not each.reply.done()]
+        await asyncio.gather(*(self._answer(kind, [each]) for each in left))
 
 
 def _may_share(request: Request, only_reads: bool) -> bool:
@@ -141,25 +144,29 @@ def _holds(condition: dict[str, Any], found: Response) -> bool:
     return bool(revision < wanted if condition.get("result") == "LESS" else revision == wanted)
 
 
-async def _read_all(requests: Sequence[Request], send: Ask) -> list[TxnReply]:
-    """What is read only if a condition fails may be large, so that takes a second request."""
+async def _read_all(requests: Sequence[Request], send: Ask) -> dict[int, TxnReply]:
+    """The replies, by place. What is read only if a condition fails may be large, so it is read apart."""
 
     async def read(requests: Sequence[Request], *branches: str) -> Iterator[TxnReply]:
         reads = _Reads(requests, branches)
         ranges = reads.ranges or requests[0]["failure"]  # With none, a member would answer from its own copy.
         return reads.replies(await send({"compare": [], "success": ranges, "failure": []}))
 
-    replies = list(await read(requests, "success"))
-    if again := [at for at, each in enumerate(replies) if not each.succeeded and requests[at]["failure"]]:
-        for at, reply in zip(
-            again, await read([requests[at] for at in again], "success", "failure"), strict=True
-        ):
-            replies[at] = reply
-    return replies
+    with contextlib.suppress(BadRequest):  # Each then goes alone.
+        replies = dict(enumerate(await read(requests, "success")))
+        if again := [at for at, each in replies.items() if not each.succeeded and requests[at]["failure"]]:
+            replies.update(
+                zip(again, await read([requests[at] for at in again], "success", "failure"), strict=True)
+            )
+        return replies
+    return {}
 
 
-async def _write_all(requests: Sequence[Request], send: Ask) -> list[TxnReply]:
-    """Makes all the writes if all the conditions hold. If not, it reads which did, and sends those again."""
+async def _write_all(requests: Sequence[Request], send: Ask) -> dict[int, TxnReply]:
+    """Makes all the writes if all the conditions hold. If not, it reads which did, and sends those again.
+
+    It returns the replies by place. Those that have none were not written, and must go alone.
+    """
     replies, left = dict[int, TxnReply](), dict(enumerate(requests))
     for _ in range(MERGED_TRIES):
         if len(left) < 2:
@@ -168,7 +175,10 @@ async def _write_all(requests: Sequence[Request], send: Ask) -> list[TxnReply]:
         merged = {
             part: [each for one in left.values() for each in one[part]] for part in ("compare", "success")
         }
-        found = await send(merged | {"failure": reads.ranges})
+        try:
+            found = await send(merged | {"failure": reads.ranges})
+        except BadRequest:  # It may be one caller's mistake, or too much for one request.
+            break
         if found.succeeded:
             replies |= {
                 at: TxnReply(found.header, True, [Response()] * len(left[at]["success"])) for at in left
@@ -177,8 +187,7 @@ async def _write_all(requests: Sequence[Request], send: Ask) -> list[TxnReply]:
             judged = zip(left, reads.replies(found), strict=True)
             replies |= {at: reply for at, reply in judged if not reply.succeeded}
         left = {at: each for at, each in left.items() if at not in replies}
-    replies.update(zip(left, await asyncio.gather(*map(send, left.values())), strict=True))
-    return [replies[at] for at in range(len(requests))]
+    return replies
 
 
 def _dependent(requests: Sequence[Request]) -> set[int]:

@@ -19,6 +19,7 @@ from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store.batching import Batcher
 from lowmere.store.connector import PatientConnector
+from lowmere.store.replies import BadRequest as BadRequest
 from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, watch_result
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
 from lowmere.store.witness import Request, Witnesses
@@ -32,10 +33,6 @@ _CHECKSUM_BYTES = 4
 Reply = TypeVar("Reply")
 T = TypeVar("T")
 Default = TypeVar("Default")
-
-
-class BadRequest(Exception):
-    """Our own mistake, such as one key put twice. Nothing was written, and trying again won't help."""
 
 
 class Item(Struct, frozen=True):

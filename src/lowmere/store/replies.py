@@ -10,6 +10,10 @@ class StoreUnavailable(Exception):
     """No answer within the deadline, no quorum, no member. The outcome of a write is UNKNOWN."""
 
 
+class BadRequest(Exception):
+    """Our own mistake, such as one key put twice. Nothing was written, and trying again won't help."""
+
+
 class Pair(Struct):
     """A key as it is stored."""
 
