@@ -41,5 +41,4 @@ The last 50 of 300,000 entries that are still in the store take 0.01 s.
 ## Left undone
 
 - A backup is whole each time, so it grows to those 520 GB.
-- A replica that was not among a segment's first holders gets it just after its copy names it. For that moment, only the other copies have it.
 - `lowmere simulate` moves no history, so `verify` never reads a segment.

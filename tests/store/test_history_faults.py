@@ -95,6 +95,14 @@ async def test_the_review_after_a_theft_sees_future_rounds_that_were_planted_as_
     assert await _last_stored_round(coop.store, KEYS, SETTINGS) == 9023
 
 
+async def test_planted_future_days_make_no_real_ones_expire(coop):
+    before = await coop.past()
+    coop.store.put((planted := Segment.of("draws/feeder", 90_000, 90_999, {})[0]).key, b"")
+    await coop.sweep()
+    del coop.store.items[planted.key]
+    assert await coop.past() == before
+
+
 async def test_status_shows_the_last_real_round_though_future_ones_had_pushed_it_out_of_the_store(coop):
     for round in range(100, 104):
         coop.decide(round)

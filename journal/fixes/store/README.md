@@ -6,6 +6,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A silent replica raised no alarm of its own while the store was being compared or restored](a-silent-replica-during-a-restore.md)
 - 2027-01-10: [A cancelled watch, a request far too large, and files of any size](a-watch-that-etcd-cancelled.md)
 - 2027-01-10: [An upgrade that stopped rounds, and failed the other replicas' readiness](an-upgrade-that-stopped-rounds.md)
+- 2027-01-10: [History and the appended copy, under faults](history-under-faults.md)
 - 2027-01-09: [The daily backup replaced the only one that held the lost changes](a-backup-over-a-fuller-one.md)
 - 2027-01-09: [A temporary cap was lifted between the replicas' upgrade and the farms'](a-cap-that-an-upgrade-lifted.md)
 - 2027-01-09: [A cold start fills a narrow link, and it stays full](a-cold-start-on-a-narrow-link.md)

@@ -173,7 +173,9 @@ class Archiver:
         whole_index = index_from(segment.series)
         same: list[Condition] = [RevisionIs(each.key, each.revision) for each in (items[0], items[-1])]
         index = await read_items(self._client, whole_index) if segment.kind in ("evidence", "draws") else []
-        gone = expired([*segments_in(each.key for each in index), segment], settings)
+        # Later ones may be a wrong clock's or a thief's, and must not push the real ones out.
+        earlier = [each for each in segments_in(item.key for item in index) if each.last <= segment.last]
+        gone = expired([*earlier, segment], settings)
         writes: list[Put | Delete] = [
             Delete(*span),
             Delete(notes.key, notes.end),
