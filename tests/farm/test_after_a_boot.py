@@ -12,6 +12,7 @@ import pytest
 from lowmere.core.grid.site import Battery, Site
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.settings import Settings
+from lowmere.farm import impatient_writer
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.state_file import StateFile
@@ -107,15 +108,15 @@ async def test_a_rotation_gives_up_on_a_stalled_disk_for_now(tmp_path, monkeypat
 async def test_addresses_and_a_wrong_clock_wait_for_no_stalled_disk_and_land_later(tmp_path, monkeypatch):
     rig, is_back, waits = Rig(tmp_path), threading.Event(), []
     await rig.boot()
-    earlier = set(threading.enumerate())
+    writes, start = [], impatient_writer._start
+    monkeypatch.setattr(impatient_writer, "_start", lambda write: (writes.append(write), start(write)))
     monkeypatch.setattr("lowmere.farm.impatient_writer.BRIEF_S", 0.01)
     monkeypatch.setattr("os.fsync", lambda _: waits.append(is_back.wait(30)))
     for address in "moved:1", "moved:2":
         rig.program.round_client.link.addresses.learn([[address]], random.Random(0))
     rig.open(1, skew_s=3600)
     is_back.set()
-    for thread in set(threading.enumerate()) - earlier:
-        thread.join()
+    assert all(write.ended.wait(30) for write in writes)
     await rig.boot()
     assert all(waits) and "moved:2" in rig.program.round_client.link.addresses.all()
     assert rig.program.round_client.clock_is_wrong

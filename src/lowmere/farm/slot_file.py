@@ -41,20 +41,21 @@ class SlotFile:
             raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
         offset = offset_after(newest, len(slot))
         was_synced, self._is_synced = self._is_synced and newest is not None, False
-        with os.fdopen(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
             if newest and not was_synced:
                 # Written again first, since after a failed sync the kernel takes those pages for clean.
-                os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
-                self._sync(file.fileno())
-            file.seek(offset)
-            file.write(slot)
-            file.flush()
+                _write_all(file, _slot_bytes(newest.number, newest.data), newest.offset)
+                self._sync(file)
+            _write_all(file, slot, offset)
             try:
-                self._sync(file.fileno())
+                self._sync(file)
             except OSError:
                 # It would still read as the newest, and the next save would overwrite the only safe slot.
-                os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset)
+                os.pwrite(file, bytes(_CHECKSUM_BYTES), offset)
                 raise
+        finally:
+            os.close(file)
         if not was_synced:
             sync_folder(self.path.parent)
         self._is_synced = True
@@ -78,6 +79,12 @@ def offset_after(newest: _Slot | None, size_bytes: int = 0) -> int:
     """The offset in bytes of the slot that the next save overwrites, if it is of this size."""
     first, second = _SMALL if size_bytes <= SLOT_BYTES else _LARGE
     return second if newest and newest.offset == first else first
+
+
+def _write_all(file: int, data: bytes, offset: int) -> None:
+    while data:
+        written = os.pwrite(file, data, offset)
+        data, offset = data[written:], offset + written
 
 
 def _slot_bytes(number: int, data: bytes) -> bytes:
