@@ -255,11 +255,12 @@ class Signer:
 
     async def _try_to_vote(self, feeder_id: str) -> bool:
         try:
-            copied = b""
+            last = self._record.feeders.get(feeder_id)
+            copied, likely_round = b"", last.round + 1 if last else 1
             while True:
                 with contextlib.suppress(_Overtaken):
                     async with self._vote_slots:
-                        if not (coming := await self._vote(feeder_id, copied)):
+                        if not (coming := await self._vote(feeder_id, copied, likely_round)):
                             break
                     # It holds no slot meanwhile, so one write of each copy serves every feeder.
                     if not await self._may_publish(coming):
@@ -285,14 +286,16 @@ class Signer:
             return len(names) > 1
         return True
 
-    async def _vote(self, feeder_id: str, copied: bytes) -> ComingVote | None:
+    async def _vote(self, feeder_id: str, copied: bytes, likely_round: int) -> ComingVote | None:
         """Stores our vote. One that completes a majority is only coming, until its signature is `copied`."""
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         last = self._record.feeders.get(feeder_id)
-        expected = keys.evidence(last.round + 1 if last else 1)
-        gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(expected)]
-        digests, heads, items, early = (await self._client.txn((), gets, (), self._deadline_s)).items
+        gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(keys.evidence(likely_round))]
+        gets.append(Get(layout.COMING_VOTES + keys.vote(own.public_key)))
+        digests, heads, items, early, announced = (
+            await self._client.txn((), gets, (), self._deadline_s)
+        ).items
         if not digests or recovery_epoch != self._recovery_epoch():
             return None
         (digest,), after_s = digests, self._clock.now_s()
@@ -328,7 +331,7 @@ class Signer:
                 elif not has_a_majority(seen.votes, head, verified):
                     majority = signers(signed_by([*others, vote], head.outcome.body), own.replicas)
                     return ComingVote(
-                        vote.signature, await self._announce(coming), majority, outcome.length_s
+                        vote.signature, await self._announce(coming, announced), majority, outcome.length_s
                     )
             writes = Put(key, coming.value), Delete(coming.key)
             result = await self._client.txn(conditions, writes, (), self._deadline_s)
@@ -342,9 +345,8 @@ class Signer:
             self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
         return None
 
-    async def _announce(self, coming: Put) -> int:
+    async def _announce(self, coming: Put, stored: list[Item]) -> int:
         """Stores a coming vote, and returns its revision. It is stored once, so a slow copy can catch up."""
-        (stored,) = (await self._client.txn((), [Get(coming.key)], (), self._deadline_s)).items
         if any(each.signature == decode(coming.value, Vote).signature for each in votes_in(stored)):
             return stored[0].revision
         result = await self._client.txn([unchanged(coming.key, stored)], [coming], (), self._deadline_s)
