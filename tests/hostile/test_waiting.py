@@ -3,6 +3,7 @@
 import pytest
 
 from lowmere.core.protocol.messages import MaskedShare, Update
+from lowmere.core.protocol.owner.gathering import UPLOAD
 from lowmere.core.protocol.owner.stragglers import LINGER_S
 from lowmere.core.protocol.records import Attempted, Opened, Summed
 from tests.protocol.world import SETTINGS, World, of_type
@@ -61,7 +62,7 @@ def test_one_farm_holds_a_takeover_no_longer_than_by_keeping_silent(act):
     world.run(until=Attempted)
     del world.identities[SILENT]  # It never finds the new owner.
     world.take_over()
-    assert wait_s(world, act) == pytest.approx(GRACE_S)
+    assert wait_s(world, act) == pytest.approx(UPLOAD * GRACE_S)
 
 
 def test_draws_that_keep_coming_are_waited_for_long_past_the_grace_period():

@@ -31,6 +31,7 @@ from lowmere.core.protocol.messages import (
 )
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.attempts import Attempts, CheckEnded
+from lowmere.core.protocol.owner.gathering import Gathering
 from lowmere.core.protocol.owner.outbox import Outbox, Send, Timer
 from lowmere.core.protocol.owner.participants import Participants
 from lowmere.core.protocol.owner.phases import (
@@ -108,9 +109,7 @@ class RoundMachine:
         self.are_redials_paced = False  # Then a farm that has uploaded may stay away until near the deadline.
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._attempts = Attempts(config, self.participants, self._progress, self._outbox, self._timer)
-        self._returning = self.participants.awaited()  # farms that have yet to find this owner
-        self._taken_over_s = now
-        self._gathered_s = math.inf  # when it stopped waiting for the farms in `_returning`
+        self._gathering = Gathering(now, self.participants, self._timer)  # Until it ends, nothing is closed.
 
     @property
     def phase(self) -> Phase:
@@ -217,7 +216,7 @@ class RoundMachine:
                 self._send([card.site_id], NewRoundInputs(outlook, self.round))
             return
         self.participants.joined(now, card, keeper_nonce)
-        self._returning.discard(card.site_id)
+        self._gathering.joined(now, card.site_id)
         # The newest caps go first, since the line may be cut after any message.
         if (outlook := self.outlook) and self._publisher.announced:
             self._send([card.site_id], NewRoundInputs(outlook, self.round))
@@ -281,7 +280,7 @@ class RoundMachine:
     def advance(self, now: float) -> Entry | None:
         """The next entry to store; or None, to be called again by `wake_s` or after any input."""
         self._timer.wake_s = math.inf
-        log, gathered = self._log, self._gathered(now)
+        log, gathered = self._log, self._gathering.has_ended(now, self.config.settings.timings)
         if self.phase is Phase.IDLE:
             return self._open(now)
         assert log
@@ -414,18 +413,9 @@ class RoundMachine:
 
     # Waiting.
 
-    def _gathered(self, now: float) -> bool:
-        """Whether a new owner has given the farms time to find it. Until then it closes nothing."""
-        if self._gathered_s == math.inf:
-            latest_s = self._taken_over_s + self.config.settings.timings.check_window_s
-            if self._timer.reached(now, min(self.participants.wait_until(self._returning), latest_s)):
-                self._gathered_s = now
-                self.participants.give_up_on(self._returning)
-        return self._gathered_s < math.inf
-
     def _closes_s(self, log: RoundLog) -> float:
         """The deadline; or after a failover, time enough for the farms that came back to upload again."""
-        return max(log.opened.deadline_s, self._gathered_s + self.config.settings.timings.grace_s / 4)
+        return max(log.opened.deadline_s, self._gathering.uploads_close_s)
 
     def _last_call_s(self, log: RoundLog) -> float:
         """When to stop waiting for enough farms to check with."""

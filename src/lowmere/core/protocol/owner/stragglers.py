@@ -52,7 +52,7 @@ class Stragglers:
 
     def closes_s(self, now: float, answered: int, missing: Collection[str], present: Container[str]) -> float:
         """When to stop waiting for the `missing` farms; inf until nearly all have answered."""
-        if len(missing) > max((1 - NEARLY_ALL) * (answered + len(missing)), 1):
+        if not is_nearly_all(len(missing), answered + len(missing)):
             self._nearly_all_s = self._last_few_s = math.inf
             return math.inf
         self._nearly_all_s = min(self._nearly_all_s, now)
@@ -66,6 +66,11 @@ class Stragglers:
                 since_s = max([self._last_few_s, *(self._asked_again_s.get(each, 0.0) for each in missing)])
                 closes_s = min(closes_s, since_s + max(BRIEF_S, self._nearly_all_s - self._asked_s))
         return max(closes_s, self._nearly_all_s + SLACK * lag_s)
+
+
+def is_nearly_all(missing: int, expected: int) -> bool:
+    """Whether so few farms are missing that they are not waited for in full."""
+    return missing <= max((1 - NEARLY_ALL) * expected, 1)
 
 
 def lingered_s(asked_s: float, enough_s: float) -> float:

@@ -1,0 +1,47 @@
+"""How long a new owner waits for its predecessor's farms to find it. Nothing here bears on safety."""
+
+import math
+
+from lowmere.core.protocol.owner.outbox import Timer
+from lowmere.core.protocol.owner.participants import Participants
+from lowmere.core.protocol.owner.stragglers import is_nearly_all
+from lowmere.core.protocol.settings import Timings
+
+UPLOAD = 0.25  # of the grace period: the time in which a farm that has come back can upload again
+LULL = 0.5  # of the time in which nearly all came back. See journal/decisions/the-rounds-turnaround.md.
+
+
+class Gathering:
+    """Ends once all farms are back; or nearly all, and no more are coming; or their grace period is over.
+
+    A farm that is silent so holds nobody up for that period. It is still expected until then, so the check
+    waits for it as for any other, and in full if the sum may need it.
+    """
+
+    def __init__(self, now: float, participants: Participants, timer: Timer) -> None:
+        self._participants, self._timer = participants, timer
+        self._returning = participants.awaited()  # farms that have yet to find this owner
+        self._expected = len(self._returning)
+        self._began_s = self._last_back_s = now
+        self._nearly_all_s = math.inf
+        self.uploads_close_s = math.inf  # Once it has ended: when those that are back can have uploaded.
+
+    def joined(self, now: float, site_id: str) -> None:
+        """Note that a farm has connected."""
+        if site_id in self._returning:
+            self._returning.remove(site_id)
+            self._last_back_s = now
+
+    def has_ended(self, now: float, timings: Timings) -> bool:
+        """Whether the round may go on. Until then, the timer is set for when to ask again."""
+        ends_s = min(self._participants.wait_until(self._returning), self._began_s + timings.check_window_s)
+        upload_s = UPLOAD * timings.grace_s
+        if self._timer.reached(now, ends_s):
+            self._participants.give_up_on(self._returning)
+            self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, now + upload_s)
+        elif self.uploads_close_s == math.inf and is_nearly_all(len(self._returning), self._expected):
+            self._nearly_all_s = min(self._nearly_all_s, now)
+            lull_s = max(upload_s, LULL * (self._nearly_all_s - self._began_s))
+            if self._timer.reached(now, self._last_back_s + lull_s):
+                self.uploads_close_s = now
+        return self.uploads_close_s < math.inf
