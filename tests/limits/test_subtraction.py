@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.history import WEEK, MeterHistory
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import live_limits
-from lowmere.core.limits.summed import BLOCK, LAYOUT, farms_values
+from lowmere.core.limits.summed import BLOCK, LAYOUT, own_load
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Absence
@@ -45,7 +45,7 @@ def attack(absences, away=slice(0, DAY)):
             history = MeterHistory.of(site := fleet.site(site_id))
             history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
             week, hidden = history.week_before(now), np.add(absences, now - DAY - FIRST).tolist()
-            summed_kw += farms_values(site, week, now, None, hidden * (row == target))
+            summed_kw += own_load(site, week, now, hidden * (row == target)).idle_kw
             counted_kw = week.demand_kw - week.solar_kw
             counted_kw[-1, away] *= row != target
             live_kw += counted_kw
@@ -171,7 +171,7 @@ def test_an_absence_ends_when_the_sums_do():
 def test_the_part_of_an_interval_in_which_a_farm_was_counted_is_not_hidden():
     world = World()
     site, week = world.sites[ONE], world.farms[ONE].battery.history.week_before(FIRST)
-    values = farms_values(site, week, FIRST, None, [(FIRST - 1, FIRST - 0.75)])
+    values = own_load(site, week, FIRST, [(FIRST - 1, FIRST - 0.75)]).idle_kw
     counted_kw = week.demand_kw[:-1, -1].sum() + 0.75 * week.demand_kw[-1, -1]
     assert 7 * LAYOUT.unpack(values)["load_kw"][-1] - counted_kw == pytest.approx(0, abs=1e-9)
 
@@ -217,7 +217,7 @@ def test_a_farm_that_is_missing_alone_from_a_metered_feeder_can_not_be_read():
         for row in set(range(12)) - {target}:
             history = MeterHistory.of(site := fleet.site(fleet.site_ids[row]))
             history.record(fleet.first_interval, demand_kw[row, :end], solar_kw[row, :end])
-            summed_kw += farms_values(site, history.week_before(now), now, None, ())
+            summed_kw += own_load(site, history.week_before(now), now, ()).idle_kw
         noise_kw = rng.normal(0, noise_for(fleet.feeders[0].cap_kw), (24, DAY)).mean(0)
         others_kw = np.roll(LAYOUT.unpack(summed_kw)["load_kw"], -now) + noise_kw
         metered_kw = load_kw[:, end - WEEK : end].sum(0).reshape(-1, DAY).mean(0)

@@ -13,7 +13,7 @@ from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.time import Timetable
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.scales import DAY_PARTS
-from lowmere.core.limits.summed import farms_values
+from lowmere.core.limits.summed import own_load
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Identity
@@ -74,7 +74,7 @@ keyring = cache(Keyring)
 @cache
 def values_kw(site_id: str) -> Floats:
     """The farm's part of every hourly sum. It bids nothing."""
-    return farms_values(SITES[site_id], week(site_id), FIRST, None, ())
+    return own_load(SITES[site_id], week(site_id), FIRST, ()).idle_kw
 
 
 def contribution(rng: random.Random) -> LocalUpdate:
@@ -105,5 +105,6 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     machine.round._local_update = lambda *_: contribution(rng)
     machine.round._check_vector = lambda *_: values_kw(site_id)
     machine.round._gaps = lambda *_: Gaps()
+    machine.round._prepare = lambda *_: None
     machine.round._bids_in = lambda *_: None
     machine.battery._step_inputs = lambda *_: IDLE

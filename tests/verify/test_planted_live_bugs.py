@@ -147,7 +147,7 @@ BUGS = {
     "a farm runs on higher bids than it put in the sum": Bug(
         "two epochs",
         "core/protocol/farm/local.py",
-        "return farms_values(",
+        "return _own_part(farm, now, absences)[0]",
         "bids = bids and replace(bids, kw=pack(0.5 * unpack(bids.kw)))",
         {Invariant.AWARD},
     ),

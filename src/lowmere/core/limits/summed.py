@@ -72,30 +72,40 @@ class Summed(NamedTuple):
         return float(by_day_kw[-1] - by_day_kw.mean())
 
 
-def farms_values(
-    site: Site,
-    week: Week,
-    now: int,
-    bids: Bids | None,
-    absences: Iterable[tuple[float, float]],
-) -> Floats:
-    """A farm's values in the order of LAYOUT, from its week before interval `now`.
+class OwnLoad(NamedTuple):
+    """A farm's values as far as its readings fix them. Only its bids depend on the merge."""
 
-    `farms_gaps` says what they lack. Each absence is a start and an end, in intervals and fractions of one.
+    idle_kw: Floats  # in the order of LAYOUT, with no bids
+    on_sale_kw: Floats  # day x interval: its load at the times of day that are on sale
+
+    def with_bids(self, bids: Bids | None) -> Floats:
+        """Its values in the order of LAYOUT."""
+        values_kw = self.idle_kw.copy()
+        if bids:
+            sections = LAYOUT.unpack(values_kw)
+            sections["bid_kw"] += bids.rooms_kw(self.on_sale_kw).mean(1)
+            sections["planned_kw"][:] = unpack(bids.planned_kw) if bids.planned_kw else 0.0
+        return values_kw
+
+
+def own_load(site: Site, week: Week, now: int, absences: Iterable[tuple[float, float]]) -> OwnLoad:
+    """From a farm's week before interval `now`. `farms_gaps` says what it lacks.
+
+    Each absence is a start and an end, in intervals and fractions of one.
     """
     by_slot, demand_kw, is_metered = slots_from(-now), possible_demand_kw(site, week), week.is_sound.any(0)
     is_read = ~long_gaps(week)  # The mean is that of the days that were read, so a gap asks for no discharge.
     load_kw = is_metered * (demand_kw - week.solar_kw)
     load_kw = np.where(is_read, load_kw, (is_read * load_kw).sum(0) / is_read.sum(0).clip(1))
-    rooms_kw = bids.rooms_kw(load_kw[:, :BID_SPAN]).mean(1) if bids else np.zeros((STEPS, BID_SPAN))
     mean_kw = ((1 - _withheld(week, now, absences)) * load_kw).mean(0)
-    return LAYOUT.pack(
+    idle_kw = LAYOUT.pack(
         load_kw=mean_kw[by_slot],
         days_kw=(is_metered * demand_kw)[:, by_slot].reshape(WEEK_DAYS, BLOCKS, BLOCK).max(2),
-        bid_kw=mean_kw[:BID_SPAN] + rooms_kw,
-        planned_kw=unpack(bids.planned_kw) if bids and bids.planned_kw else np.zeros(DAY),
+        bid_kw=mean_kw[:BID_SPAN] + np.zeros((STEPS, 1)),
+        planned_kw=np.zeros(DAY),
         saving_kw=np.zeros(2),
     )
+    return OwnLoad(idle_kw, load_kw[:, :BID_SPAN].copy())
 
 
 def farms_gaps(

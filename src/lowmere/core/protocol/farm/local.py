@@ -1,7 +1,7 @@
 """What a farm computes from its own readings. This is where limits, control and learning meet."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -47,7 +47,8 @@ from lowmere.core.limits.envelope import (
 from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.peaks import ALL_DAY, Declaration, declaration
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.summed import farms_gaps, farms_values
+from lowmere.core.limits.summed import OwnLoad, farms_gaps, own_load
+from lowmere.core.protocol.farm.prepared import Prepared
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
@@ -55,6 +56,7 @@ from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import LEAST_PENALTY, LocalUpdate, flaw
 
 SUNNY = 1.5, 3.0  # times the week's mean export: the least and the most that is expected on a clear day
+Absences = Sequence[tuple[float, float]]  # as in `Saved`
 
 
 class ActiveLimits(NamedTuple):
@@ -86,6 +88,7 @@ class Planning:
     leftover: LeftoverValue = field(default_factory=LeftoverValue)
     sun: SunForecast | None = None
     is_greedy: bool = False  # for fault injection: it trains on its reward alone
+    prepared: Prepared = field(default_factory=Prepared)
 
 
 class LocalFarm(Protocol):
@@ -188,6 +191,51 @@ def _twice(day: Floats) -> Floats:
     return np.concatenate([day, day])
 
 
+class _Offer(NamedTuple):
+    """What a farm's bids are planned under."""
+
+    inputs: PlanInputs
+    extra_price: Floats  # step x interval
+    most_kw: Floats  # likewise
+
+
+def prepare(farm: LocalFarm, now: int, active: ActiveLimits, absences: Absences) -> None:
+    """Work out the parts of `bids_for`, `check_vector` and `gaps` that don't depend on the merge."""
+    _own_part(farm, now, absences)
+    _offer(farm, farm.history.week_before(now), now, active.policy, active)
+
+
+def _offer(farm: LocalFarm, week: Week, now: int, candidate: Policy, active: ActiveLimits) -> _Offer | None:
+    site, model, running = farm.site, farm.model, unpack(active.policy.parameters)
+    claims_kwh = model.claim(running, site, week), model.claim(unpack(candidate.parameters), site, week)
+    return farm.planning.prepared(_offer_under, site, week, now, active, model.pace(running), *claims_kwh)
+
+
+def _offer_under(
+    site: Site,
+    week: Week,
+    now: int,
+    active: ActiveLimits,
+    pace: float,
+    running_kwh: Floats,
+    claim_kwh: Floats,
+) -> _Offer | None:
+    """None with no prices. `pace` and `running_kwh` are the running version's, and not the candidate's."""
+    policy, limit, outlook, *_ = active
+    if not (tariff := prices(outlook, now, DAY)):
+        return None
+    envelope = envelope_for(site, week, now, running_kwh, policy.allowance, limit, pace=pace)
+    return _Offer(
+        _plan_inputs(site, outlook, tariff, envelope, limit, now, INTERVALS_PER_HOUR),
+        reference_price(outlook, tariff[0]) * ladder(expected_price(limit, now)[:BID_SPAN]),
+        most_bids_kw(site, now, bounded_claim_kwh(site, claim_kwh), _headroom(limit)),
+    )
+
+
+def _headroom(limit: SafetyLimits | None) -> Floats:
+    return unpack(limit.headroom if limit else ALL_CLOSED)
+
+
 def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
     """The farm's bids from interval `now`, planned with the candidate's parameters and the `active` prices.
 
@@ -198,45 +246,46 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     week, parameters = history.week_before(now), unpack(candidate.parameters)
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
     reading = None if read_in is None else history.at(read_in)
-    tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
-    claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
-    headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
+    claim_kwh, planned_kw = bounded_claim_kwh(site, farm.model.claim(parameters, site, week)), np.zeros(DAY)
     may_hide_load = farm.scale is Scale.DOUBTED or (reading and math.isnan(reading[0]))
     if may_charge := has_battery(site) and not (farm.shadow_kw or may_hide_load):
         wanted_kw[0] = site.battery.kw
-    if may_charge and tariff:
-        envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(
-            farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
-        )
+    if may_charge and (offer := _offer(farm, week, now, candidate, active)):
         situation = _situation(farm, now, week[:2], reading, active.outlook)
-        plan = farm.model.plan(parameters, situation, inputs, DAY)
+        plan = farm.model.plan(parameters, situation, offer.inputs, DAY)
         power_kw = planned_power_kw(site, plan, stored_kwh)
         planned_kw = room_taken_kw(plan, power_kw, week.baseline_kw)[slots_from(-now)]
         curve = DemandCurve(plan, BID_SPAN, BatteryParams.of(site), stored_kwh - site.backup_kwh)
-        extra_price = ladder(expected_price(active.limit, now)[:BID_SPAN])
-        wanted_kw = curve.wanted_kw(reference_price(active.outlook, tariff[0]) * extra_price)
+        wanted_kw = curve.wanted_kw(offer.extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
-        most_kw = most_bids_kw(site, now, claim_kwh, headroom)
         wanted_kw = np.maximum(
-            wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
+            wanted_kw, curve.least_kw(offer.most_kw, YIELDS * planned_saving(site, plan, power_kw))
         )
-    bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
+    bids = bounded_bids(site, week, now, claim_kwh, _headroom(active.limit), wanted_kw)
     if active.limit:
         bids = replace(bids, absorbs=active.limit.absorbs)
     return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
 
 
-def check_vector(
-    farm: LocalFarm, now: int, bids: Bids | None = None, absences: Iterable[tuple[float, float]] = ()
-) -> Floats:
+def check_vector(farm: LocalFarm, now: int, bids: Bids | None = None, absences: Absences = ()) -> Floats:
     """What the farm adds to the secure sum of the round that starts in interval `now`, before noise."""
-    return farms_values(farm.site, farm.history.week_before(now), now, bids, absences)
+    return _own_part(farm, now, absences)[0].with_bids(bids)
 
 
-def gaps(farm: LocalFarm, now: int, absences: Iterable[tuple[float, float]] = ()) -> Gaps:
+def gaps(farm: LocalFarm, now: int, absences: Absences = ()) -> Gaps:
     """What its `check_vector` lacks."""
-    return farms_gaps(farm.site, farm.history.week_before(now), now, absences, _unmeasured_kw(farm))
+    return _own_part(farm, now, absences)[1]
+
+
+def _own_part(farm: LocalFarm, now: int, absences: Absences) -> tuple[OwnLoad, Gaps]:
+    week = farm.history.week_before(now)
+    return farm.planning.prepared(_load_and_gaps, farm.site, week, now, absences, _unmeasured_kw(farm))
+
+
+def _load_and_gaps(
+    site: Site, week: Week, now: int, absences: Absences, unmeasured_kw: float
+) -> tuple[OwnLoad, Gaps]:
+    return own_load(site, week, now, absences), farms_gaps(site, week, now, absences, unmeasured_kw)
 
 
 def declared_peaks(farm: LocalFarm, now: int) -> Declaration:

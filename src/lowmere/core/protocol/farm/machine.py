@@ -182,7 +182,7 @@ class FarmMachine:
             for part in self.trust, self.round, self.keeper:
                 part.discard_rounds_after(latest)
             self.limits.held_through = min(self.limits.held_through, latest)
-        return self.round.train(opened)
+        return self.round.train(moment, opened)
 
     def _take_list(self, moment: Clocks, signed: SignedReplicaList) -> Reaction:
         """Takes a newer replica list. If it may revoke a replica, drops what one alone may have said (P7)."""

@@ -57,6 +57,7 @@ class FarmRound:
 
     # What it computes from its site, history and model. A test of the protocol alone can replace these.
     _local_update = staticmethod(local.local_update)
+    _prepare = staticmethod(local.prepare)
     _bids_for = staticmethod(local.bids_for)
     _check_vector = staticmethod(local.check_vector)
     _gaps = staticmethod(local.gaps)
@@ -72,7 +73,7 @@ class FarmRound:
         self._bids: Bids | None = None  # in `_draw`
         self._drawn = trust.saved.check_answer  # the check that `_draw` is for
 
-    def train(self, opened: Open) -> Reaction:
+    def train(self, moment: Clocks, opened: Open) -> Reaction:
         """Its update for a round that has opened, or its outcome if the owner is behind."""
         trust, limits, battery = self._trust, self._limits, self._battery
         if opened.round < max(limits.open_round, trust.heard_round):
@@ -99,6 +100,7 @@ class FarmRound:
                 mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
                 step = replace(step, imports=int.from_bytes(mark[:4]))
             self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
+            self._prepare(battery, opened.outlook.now, limits.active_limits(moment), trust.saved.absences)
         return Reaction(reply=self._update)
 
     def take_receipt(self, receipt: Receipt) -> None:
