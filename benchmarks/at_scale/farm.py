@@ -169,7 +169,6 @@ class LightFarm(RecordedFarm):
         _kept_keys(run).give(self, self._config)
         self.machine.live.read_kw = self._read_kw
         self.machine.round._local_update, self.machine.round._bids_for = _fixed_update, _unplanned_bids
-        self.machine.round._prepare = _prepare_unplanned
 
     def _read_kw(self, _: float) -> tuple[float, float]:
         return self._traces.sample_kw(time.time())[0], 0.0
@@ -181,10 +180,6 @@ def _fixed_update(farm, policy, limit, outlook, stored_kwh, rng) -> LocalUpdate:
     update = local.local_update(farm, policy, limit, unpriced, stored_kwh, rng)
     step = pack(rng.normal(0, 0.01, len(update.step) // 4))
     return replace(update, step=step, reward=rng.uniform(0.05, 0.2), violation=rng.uniform(0, 0.02))
-
-
-def _prepare_unplanned(farm, now, active, absences):
-    local.prepare(farm, now, active._replace(outlook=None), absences)
 
 
 def _unplanned_bids(farm, candidate, now, stored_kwh, active):

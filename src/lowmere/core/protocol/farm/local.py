@@ -191,51 +191,6 @@ def _twice(day: Floats) -> Floats:
     return np.concatenate([day, day])
 
 
-class _Offer(NamedTuple):
-    """What a farm's bids are planned under."""
-
-    inputs: PlanInputs
-    extra_price: Floats  # step x interval
-    most_kw: Floats  # likewise
-
-
-def prepare(farm: LocalFarm, now: int, active: ActiveLimits, absences: Absences) -> None:
-    """Work out the parts of `bids_for`, `check_vector` and `gaps` that don't depend on the merge."""
-    _own_part(farm, now, absences)
-    _offer(farm, farm.history.week_before(now), now, active.policy, active)
-
-
-def _offer(farm: LocalFarm, week: Week, now: int, candidate: Policy, active: ActiveLimits) -> _Offer | None:
-    site, model, running = farm.site, farm.model, unpack(active.policy.parameters)
-    claims_kwh = model.claim(running, site, week), model.claim(unpack(candidate.parameters), site, week)
-    return farm.planning.prepared(_offer_under, site, week, now, active, model.pace(running), *claims_kwh)
-
-
-def _offer_under(
-    site: Site,
-    week: Week,
-    now: int,
-    active: ActiveLimits,
-    pace: float,
-    running_kwh: Floats,
-    claim_kwh: Floats,
-) -> _Offer | None:
-    """None with no prices. `pace` and `running_kwh` are the running version's, and not the candidate's."""
-    policy, limit, outlook, *_ = active
-    if not (tariff := prices(outlook, now, DAY)):
-        return None
-    envelope = envelope_for(site, week, now, running_kwh, policy.allowance, limit, pace=pace)
-    return _Offer(
-        _plan_inputs(site, outlook, tariff, envelope, limit, now, INTERVALS_PER_HOUR),
-        reference_price(outlook, tariff[0]) * ladder(expected_price(limit, now)[:BID_SPAN]),
-        most_bids_kw(site, now, bounded_claim_kwh(site, claim_kwh), _headroom(limit)),
-    )
-
-
-def _headroom(limit: SafetyLimits | None) -> Floats:
-    return unpack(limit.headroom if limit else ALL_CLOSED)
-
-
 def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
     """The farm's bids from interval `now`, planned with the candidate's parameters and the `active` prices.
 
@@ -246,25 +201,38 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     week, parameters = history.week_before(now), unpack(candidate.parameters)
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
     reading = None if read_in is None else history.at(read_in)
-    claim_kwh, planned_kw = bounded_claim_kwh(site, farm.model.claim(parameters, site, week)), np.zeros(DAY)
+    tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
+    claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
+    headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
     may_hide_load = farm.scale is Scale.DOUBTED or (reading and math.isnan(reading[0]))
     if may_charge := has_battery(site) and not (farm.shadow_kw or may_hide_load):
         wanted_kw[0] = site.battery.kw
-    if may_charge and (offer := _offer(farm, week, now, candidate, active)):
+    if may_charge and tariff:
+        envelope = _envelope(farm, week, now, active.policy, active.limit)
+        inputs = _plan_inputs(
+            farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
+        )
         situation = _situation(farm, now, week[:2], reading, active.outlook)
-        plan = farm.model.plan(parameters, situation, offer.inputs, DAY)
+        plan = farm.model.plan(parameters, situation, inputs, DAY)
         power_kw = planned_power_kw(site, plan, stored_kwh)
         planned_kw = room_taken_kw(plan, power_kw, week.baseline_kw)[slots_from(-now)]
         curve = DemandCurve(plan, BID_SPAN, BatteryParams.of(site), stored_kwh - site.backup_kwh)
-        wanted_kw = curve.wanted_kw(offer.extra_price)
+        extra_price = ladder(expected_price(active.limit, now)[:BID_SPAN])
+        wanted_kw = curve.wanted_kw(reference_price(active.outlook, tariff[0]) * extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
+        most_kw = most_bids_kw(site, now, claim_kwh, headroom)
         wanted_kw = np.maximum(
-            wanted_kw, curve.least_kw(offer.most_kw, YIELDS * planned_saving(site, plan, power_kw))
+            wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
         )
-    bids = bounded_bids(site, week, now, claim_kwh, _headroom(active.limit), wanted_kw)
+    bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
     if active.limit:
         bids = replace(bids, absorbs=active.limit.absorbs)
     return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
+
+
+def prepare(farm: LocalFarm, now: int, absences: Absences) -> None:
+    """Work out the part of `check_vector` and `gaps` that doesn't depend on the merge."""
+    _own_part(farm, now, absences)
 
 
 def check_vector(farm: LocalFarm, now: int, bids: Bids | None = None, absences: Absences = ()) -> Floats:

@@ -100,7 +100,8 @@ class FarmRound:
                 mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
                 step = replace(step, imports=int.from_bytes(mark[:4]))
             self._update = Update(opened.round, opened.base_version, self._rescored(step, opened.outlook.now))
-            self._prepare(battery, opened.outlook.now, limits.active_limits(moment), trust.saved.absences)
+            self._prepare(battery, opened.outlook.now, trust.saved.absences)
+            limits.active_limits(moment)  # This takes in the new prices, unless a control step has.
         return Reaction(reply=self._update)
 
     def take_receipt(self, receipt: Receipt) -> None:
