@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack, unpack
+from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.messages import (
     Check,
     KeyExchange,
@@ -27,6 +28,7 @@ from lowmere.core.protocol.records import (
     Summed,
     Verified,
 )
+from lowmere.store.feeder_log import stored_bytes
 from tests.protocol.world import World, of_type
 
 ONE = "farm-03"
@@ -117,6 +119,20 @@ def test_a_new_owner_finishes_the_round_from_any_stored_entry(last_stored):
     assert evidence.policy.parameters == clean.policy.parameters
     assert evidence.attempts == (2 if last_stored in (Attempted, Summed, Verified) else 1)
     assert all(farm.version == 1 for farm in world.farms.values())
+
+
+def test_a_new_owner_works_out_the_state_that_a_proposal_was_stored_without():
+    clean, world = World(), World()
+    for each in clean, world:
+        each.play(1)
+        each.run(2, until=Proposed)
+    whole = world.entries[-1]
+    assert decode(stored_bytes(whole, is_upgraded=False), Proposed) == whole
+    world.entries[-1] = decode(stored_bytes(whole, is_upgraded=True), Proposed)
+    assert whole.proposal.state and not world.entries[-1].proposal.state
+    world.take_over()
+    assert world.play().policy == clean.play().policy
+    assert world.head.merge_state == clean.head.merge_state
 
 
 def test_a_round_whose_hour_has_passed_is_refused_and_the_present_one_opens():

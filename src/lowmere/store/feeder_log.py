@@ -18,7 +18,7 @@ from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened, Record
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened, Proposed, Record
 from lowmere.core.protocol.replica_list import Credentials, highest_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -325,7 +325,9 @@ async def persist(request: Callable[[float], Awaitable[T]]) -> T:
 
 def stored_bytes(value: Entry | Head, is_upgraded: bool) -> bytes:
     """The stored bytes, which replicas of the last release must be able to read until all are upgraded."""
-    return encode(value) if is_upgraded else encode_as(value, Record.FORMAT)
+    if not is_upgraded:
+        return encode_as(value, Record.FORMAT)
+    return encode(value.without_state() if isinstance(value, Proposed) else value)
 
 
 async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, first_round: int) -> bool:

@@ -55,6 +55,10 @@ class Proposed(Record, frozen=True):
 
     proposal: Proposal
 
+    def without_state(self) -> "Proposed":
+        """The entry less what grows with the feeder. A new owner works that out from the updates again."""
+        return replace(self, proposal=replace(self.proposal, state=b""))
+
 
 class Attempted(Record, frozen=True):
     """An attempt at the secure sum. It is stored first, so two owners never share an attempt's number."""

@@ -142,6 +142,8 @@ class Publisher:
         assert log.sealed and log.proposal
         cause, checked, summed_kw, gaps = ended
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
+        if not proposal.state:  # See `Proposed.without_state`.
+            proposal = replace(proposal, state=self.propose(config, log).state)
         if (
             self.lost
             or self._has_given_up
