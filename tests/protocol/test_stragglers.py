@@ -3,11 +3,13 @@
 import pytest
 
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch
+from lowmere.core.protocol.owner.gathering import UPLOAD
 from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, Stragglers
-from lowmere.core.protocol.records import Attempted
+from lowmere.core.protocol.records import Attempted, Opened
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE = "farm-03"
+GRACE_S = SETTINGS.timings.grace_s
 
 
 def silence(world, site_ids, kinds=MaskedShare | Sketch | MaskTotal):
@@ -57,6 +59,55 @@ def test_a_farm_too_slow_for_the_grace_period_is_not_waited_for():
     began_s = world.now
     world.play(2)
     assert world.now == began_s + LINGER_S
+
+
+def test_a_slow_farm_that_falls_silent_is_waited_for_in_two_checks_only():
+    world, waits_s = World(), []
+    play_with_lag(world, 1, 1.2)
+    for round in range(2, 5):
+        began_s = world.now
+        world.play(round)
+        waits_s.append(world.now - began_s)
+    assert waits_s == pytest.approx([1.8, 1.44, LINGER_S])
+
+
+def take_over_without(world, away):
+    """A new owner that the farms which are `away` have yet to find. Returns their cards."""
+    cards = [world.identities.pop(site_id).card for site_id in away]
+    world.take_over()
+    return cards
+
+
+@pytest.mark.parametrize("last_stored", [Opened, Attempted])
+def test_a_farm_that_never_finds_a_new_owner_holds_it_only_briefly(last_stored):
+    world = World()
+    world.run(1, until=last_stored)
+    began_s = world.now = 10.0  # The updates are due.
+    take_over_without(world, [ONE])
+    assert set(world.sites) - set(world.play().checked) == {ONE}
+    assert world.now - began_s == UPLOAD * GRACE_S + LINGER_S < GRACE_S
+
+
+@pytest.mark.parametrize(("farms", "away"), [(12, 2), (12, 4), (8, 1)])
+def test_a_new_owner_waits_in_full_while_many_farms_are_away_or_the_sum_needs_them(farms, away):
+    world = World(farms)
+    world.run(1, until=Attempted)
+    cards = take_over_without(world, list(world.sites)[:away])
+    for world.now in 0.0, 0.5 * GRACE_S, 0.95 * GRACE_S:
+        assert world.owner.advance(world.now) is None
+    for card in cards:
+        world.owner.joined(world.now, card)
+    assert len(world.play().checked) == farms
+
+
+def test_a_new_owner_waits_while_the_last_few_farms_keep_coming():
+    world = World(50)
+    world.run(1, until=Attempted)
+    for card in take_over_without(world, list(world.sites)[:4]):
+        world.now += 0.9 * UPLOAD * GRACE_S
+        assert world.owner.advance(world.now) is None
+        world.owner.joined(world.now, card)
+    assert len(world.play().checked) == 50
 
 
 @pytest.mark.parametrize("has_a_false_proof", [False, True])

@@ -31,7 +31,8 @@ class Stragglers:
         self._check, self._asked_s, self._nearly_all_s = (round, attempt), now, math.inf
         self._last_few_s, self._asked_again_s = math.inf, {}
         latest_s, known = self._latest_s, self._lags_s.keys() | self._were_slow
-        lags_s = {farm: FADING * lag_s for farm, lag_s in self._lags_s.items() if SLACK * lag_s > BRIEF_S}
+        heard = self._lags_s.keys() & (latest_s.keys() | self._were_slow)  # The others have fallen silent.
+        lags_s = {farm: FADING * self._lags_s[farm] for farm in heard if SLACK * self._lags_s[farm] > BRIEF_S}
         is_shared = len(latest_s.keys() - known) > MOST_NEWLY_SLOW
         for farm in latest_s.keys() & known if is_shared else latest_s:
             lags_s[farm] = max(latest_s[farm], lags_s.get(farm, 0.0))
