@@ -73,7 +73,7 @@ def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching
 ):
     StateFile(tmp_path).save(SAVED)
     slot, steps = StateFile(tmp_path).path.read_bytes(), []
-    monkeypatch.setattr(os, "pwrite", lambda _, data, offset: steps.append((data, offset)))
+    monkeypatch.setattr(os, "pwrite", lambda _, data, offset: steps.append((data, offset)) or len(data))
     monkeypatch.setattr(os, "fdatasync", lambda _: steps.append(StateFile(tmp_path).path.stat().st_size))
     StateFile(tmp_path).save(Saved())
     assert steps[:2] == [(slot, 0), len(slot)]
