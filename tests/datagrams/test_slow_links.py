@@ -19,7 +19,7 @@ from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
 
 
-async def outlives_s(gaps_s: list[float], *, is_made_again: bool = False) -> float:
+async def outlives_s(gaps_s: list[float]) -> float:
     """For how long a link with beats of 1 s lasts in silence, after hearing its peer at these gaps."""
     loop, heard_s = asyncio.get_running_loop(), []
 
@@ -29,18 +29,16 @@ async def outlives_s(gaps_s: list[float], *, is_made_again: bool = False) -> flo
         return encode([])
 
     link = Link(Wire(lambda data: asyncio.sleep(0), receive), beat_s=1.0)
-    if is_made_again:
-        link.note_silence()
     await link.run(print)
     assert not gaps_s
     return loop.time() - heard_s[-1]
 
 
-async def test_a_link_that_has_outlived_a_silence_outlives_longer_ones_until_it_has_long_been_quick():
+async def test_a_link_that_keeps_outliving_silences_outlives_longer_ones_but_not_for_one_pause_or_for_good():
     assert await outlives_s([0.9] * 20) <= SILENT_BEATS + 1
-    assert await outlives_s([3.9, 10, 25]) > 25
-    assert await outlives_s([10], is_made_again=True) > 10
-    assert await outlives_s([3.9] + [0.9] * 4 * SLOW_BEATS) <= SILENT_BEATS + 1
+    assert await outlives_s([3.9] * 3 + [7] * 3 + [20]) > 20
+    assert await outlives_s([3.9]) <= SILENT_BEATS + 1
+    assert await outlives_s([3.9] * 3 + [0.9] * 2 * SLOW_BEATS) <= SILENT_BEATS + 1
 
 
 @pytest.mark.parametrize("is_reached", [True, False])

@@ -33,7 +33,9 @@ The set-up is the same, with light farms. Each row is one run that adds to the r
 | a farm stays patient while its pings are slow | 8 | 20 to 430, until the round | not counted | 28 |
 | a slow deal's stocks are checked every 10 s and not every second; it is not begun again for late sketches; a stock that was given up and then comes doubles the wait | 10 | 0 to 550, until the round; then up to 1,900 | 31 | 6 in the first 3.5 minutes; 18 by 8 |
 
-So three loops fed the overload: lost links moved feeders, timeouts caused dials, and late sketches caused deals. All of these changes were kept.
+So three loops fed the overload: lost links moved feeders, timeouts caused dials, and late sketches caused deals. All of these changes were kept, but one was narrowed.
+In these runs one silence, or a link that was made again, was taken for slowness. On whole nodes a pause then hid a later partition for 34 s, and a round was lost.
+So a link now needs three long silences within 120 beats. That was not run on the narrow link.
 
 **Still open.** In the last run the link was still full, or nearly, when the round opened after seven minutes, and no feeder published. None of its 201 sums was wrong.
 In the fourth run the queue dropped a third of all packets. That much loss makes keepers seem to have failed, so feeders are dealt again; the test shows that.

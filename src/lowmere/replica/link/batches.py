@@ -19,9 +19,10 @@ LEAST_BEAT_S = 0.25
 SILENT_BEATS = 5  # after which a link to another replica is given up
 # Within a replica, a process that dies closes its links. So silence there most likely means a busy machine.
 LOCAL_SILENT_BEATS = 30
-# A link that has outlived a silence is slow, and not dead. Giving it up would move feeders and farms, and so
-# slow it further. So for the next SLOW_BEATS it may be silent this many times as long, up to a limit.
-SLOW_MARGIN, SLOW_BEATS, MOST_SILENT_BEATS = 4, 120, 60
+# A link that keeps outliving silences is slow, and giving it up would move feeders and farms, and so slow it
+# further. One pause shows nothing. So it may be silent SLOW_MARGIN times as long as the shortest of its last
+# SLOW_SILENCES, while those are all within SLOW_BEATS.
+SLOW_MARGIN, SLOW_SILENCES, SLOW_BEATS, MOST_SILENT_BEATS = 4, 3, 120, 60
 
 
 class Wire(NamedTuple):
@@ -40,7 +41,8 @@ class Link:
         self._wire = wire
         self._batch: list[LinkMessage] = []
         self._batch_bytes = self._unsent_bytes = self._silent_beats = 0
-        self._slow = 0, 0  # the silence that it is allowed for being slow, and for how long; in beats
+        self._beats = 0
+        self._silences: deque[tuple[int, int]] = deque(maxlen=SLOW_SILENCES)  # each one's end and length
         self._sealed: deque[bytes] = deque()
         self._writes: dict[bytes, tuple[int, Write]] = {}  # in the batch, by frame, with their places
         self._last_place: dict[int, int] = {}  # in the batch, of each session's last frame
@@ -83,11 +85,6 @@ class Link:
         """Return once the link is not crowded, or has ended."""
         await self._has_room.wait()
 
-    def note_silence(self, beats: int = SILENT_BEATS) -> None:
-        """Note that the other end is heard again after so many beats; by default, on a new link."""
-        if (allowed := min(SLOW_MARGIN * (beats - 1), MOST_SILENT_BEATS)) >= max(self._slow[0], SILENT_BEATS):
-            self._slow = allowed, SLOW_BEATS
-
     def close(self) -> None:
         """End the link, with anything that is unsent."""
         self._has_ended.set()
@@ -118,7 +115,8 @@ class Link:
     async def _listen(self, hear: Callable[[LinkMessage], None]) -> None:
         while True:
             data = await self._wire.receive()
-            self.note_silence(self._silent_beats)
+            if SLOW_MARGIN * (missed := self._silent_beats - 1) > SILENT_BEATS:
+                self._silences.append((self._beats, missed))
             self._silent_beats = 0
             for message in decode(data, list[LinkMessage]):
                 if self._has_ended.is_set():
@@ -137,11 +135,15 @@ class Link:
                 if self._unsent_bytes <= CROWDED_BYTES:
                     self._has_room.set()
 
+    def _allowed_beats(self) -> int:
+        recent = [missed for ended, missed in self._silences if self._beats < ended + SLOW_BEATS]
+        slow = min(SLOW_MARGIN * min(recent), MOST_SILENT_BEATS) if len(recent) == SLOW_SILENCES else 0
+        return max(LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS, slow)
+
     async def _beat(self) -> None:
         """It counts its own beats and not the time, so a pause of this process ends no link."""
-        while self._silent_beats < max(LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS, self._slow[0]):
-            allowed, left = self._slow
-            self._slow = (allowed, left - 1) if left else (allowed // 2, SLOW_BEATS * bool(allowed))
+        while self._silent_beats < self._allowed_beats():
+            self._beats += 1
             self._silent_beats += 1
             self._has_work.set()
             await asyncio.sleep(max(self.beat_s, LEAST_BEAT_S))

@@ -392,7 +392,6 @@ class Relay:
             self._workers[place] = worker
             if is_back := self._lost.get(place) == claims.worker:
                 del self._lost[place]
-                worker.link.note_silence()
             self._tell_of_lost(self._workers.values() if is_back else [worker])
         for feeder in self._feeders.values():
             self._route(feeder)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import math
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
@@ -30,7 +29,6 @@ log = logging.getLogger(__name__)
 
 CONNECT_S = 5.0  # for TCP
 HANDSHAKE_S = 60.0  # A relay lets addresses take turns, but the link may be full.
-BACK_WITHIN_S = 30.0  # A relay that is linked again so soon may only have been slow.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.05, 0.5
 
 # Opens a link to the relay at an address, or raises OSError. A simulation can give its own.
@@ -153,7 +151,7 @@ class RelayLinks:
                 task.cancel()
 
     async def _keep_linked(self, address: str, replica: str) -> None:
-        retry_s, lost_s, loop = FIRST_RETRY_S, -math.inf, asyncio.get_running_loop()
+        retry_s, loop = FIRST_RETRY_S, asyncio.get_running_loop()
         while True:
             dialled_s = loop.time()
             with contextlib.suppress(OSError):
@@ -161,10 +159,7 @@ class RelayLinks:
                     async with _connect_timeout():
                         stream = await stack.enter_async_context(self._connect(address))
                     link = Link(stream, self._claims.beat_s)
-                    if loop.time() < lost_s + BACK_WITHIN_S:
-                        link.note_silence()
                     await self._serve(_LinkedRelay(replica, f"{replica}/{next(self._numbers)}", link))
-                    lost_s = loop.time()
                     log.info("lost the link to the relay at %s", address)
             if loop.time() > dialled_s + LONGEST_RETRY_S:
                 retry_s = FIRST_RETRY_S
