@@ -219,6 +219,13 @@ def test_no_other_signal_releases_room_beyond_the_award(bounds, signal, most_kw)
     assert max(farm.hear(increment=1.0, **signal) for _ in range(6)) == approx(most_kw, abs=0.1)
 
 
+def test_after_a_whole_cut_a_farm_returns_at_the_full_rate_to_where_it_was_beyond_its_award():
+    farm = Farm(bounds=METERED)
+    *_, was_kw = (farm.hear(increment=0.4) for _ in range(4))
+    assert farm.hear(cut=1.0) == 0
+    assert farm.hear(increment=was_kw / BATTERY_KW) == approx(was_kw, abs=0.1) and was_kw > AWARD_KW + 20
+
+
 def test_what_was_charged_beyond_the_award_is_not_given_back_when_meters_stop_steering():
     farm = Farm(bounds=METERED)
     assert [farm.hear(increment=1.0) for _ in range(20)][-1] == approx(BATTERY_KW)

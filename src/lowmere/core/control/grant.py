@@ -16,7 +16,8 @@ the owner will share it out again, in signals that this farm may miss. So chargi
 unless the last had room for every battery's full power.
 
 Room that two meters have just measured may be taken beyond the award. There a farm takes only BEYOND_AWARD of
-each increment. Cuts are alike for all, so awards still rank the room whenever it is scarce.
+each increment. Cuts are alike for all, so awards still rank the room whenever it is scarce. A whole cut may
+be a probe of the meters, which must be short. So after one, a farm returns at the full rate to where it was.
 
 LIFE_S after the last signal, only the fallback allowance is left. A farm that was under that climbs to it
 slowly, so that an owner which still steers the others sees the rise coming. It first waits for `pause_s`, if
@@ -36,12 +37,15 @@ INCREMENT_LIFE_S = 12.0  # from its issue: after that, the owner may have shared
 CLIMB_S = 300.0  # after a lapse, from no charging to the battery's full power
 BEYOND_AWARD = 0.25  # Chosen: see journal/decisions/room-beyond-the-awards.md.
 BY_METERS_S = LATE_TICKS * TICK_S  # Only two meters give a younger reading, since a sum carries late reports.
+RETURN_S = 60.0  # after a whole cut
 
 _ISSUED, _TAKEN, _KW = range(3)
 _SAMPLES, _INCREMENTS = 32, 16  # enough for the oldest reading, and for the slowest battery's response
 GRANT_FIELDS = [
     ("grant_kw", "f8"),  # negative while the feeder asks for discharge
     ("releases_awards", "i8"),  # whether its last signal did, and has not lapsed
+    ("stopped_kw", "f8"),  # the charging that the last whole cut stopped
+    ("stopped_s", "f8"),  # and when that cut was last issued
     ("signal_s", "f8"),  # when that signal was issued. All times here are the farm's uptime.
     ("lapses_s", "f8"),  # inf until the first sample
     ("pause_s", "f8"),  # from then until it climbs
@@ -116,6 +120,10 @@ def _take(state, uptime_s, measured_kw, setpoint_kw, battery_kw, signal, awarded
     if signal.cut > 0:
         base_kw = min(base_kw, (1 - signal.cut) * measured_kw)
     added_kw = signal.increment * battery_kw if uptime_s <= signal.issued_s + INCREMENT_LIFE_S else 0.0
+    was_kw = state.stopped_kw * (signal.issued_s < state.stopped_s + RETURN_S)
+    if signal.cut >= 1:
+        state.stopped_kw, state.stopped_s = max(was_kw, measured_kw), signal.issued_s
+    awarded_kw = max(awarded_kw, was_kw)
     added_kw -= (1 - BEYOND_AWARD) * min(max(base_kw + added_kw - awarded_kw, 0.0), added_kw)
     state.grant_kw = max(base_kw + added_kw, 0.0)
     row = state.increment_count % _INCREMENTS

@@ -157,9 +157,7 @@ def _with_meter_checks(now_s: float, decision: Decision, meters: FeederMeters) -
     if probed or check.is_probing:
         cut, increment = max(cut, probed), 0.0
     releases = bool(meters.reading and meters.reading.meters >= METERS_NEEDED and not check.withholds_awards)
-    # Meters that are being tested release only the awards, as any reading that is as old as a sum's does.
-    age_s = max(decision.reading_age_s, check.is_testing * LATE_TICKS * TICK_S)
-    return decision._replace(cut=cut, increment=increment, reading_age_s=age_s, releases_awards=releases)
+    return decision._replace(cut=cut, increment=increment, releases_awards=releases)
 
 
 def _tighter_of(above: Decision, own: Decision) -> Decision:

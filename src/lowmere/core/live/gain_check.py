@@ -128,11 +128,6 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         return self.gain <= LEAST_GAIN
 
     @property
-    def is_testing(self) -> bool:
-        """Whether a test is under way, so that the meters are not yet known to be sound."""
-        return bool(self._test)
-
-    @property
     def is_probing(self) -> bool:
         """Whether a cut has been sent and has yet to show, so that no increment may undo it."""
         return bool(self._test and self._test.cut)
