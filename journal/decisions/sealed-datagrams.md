@@ -31,7 +31,7 @@ The owner's replica and the one with the most other farms were paused for 50 s, 
 | no meter: grants that lapsed | 0 of 36 | 0 of 35; one unknown |
 | two meters | 0 of 36 | 0 of 36 |
 
-A farm's status shows its signal only while it has an award. The unknown farm's award ended at a quarter-hour, 18 s into the pause.
+A farm's status shows its signal only while it has an award. The unknown farm's award ended at a quarter-hour, 18 s into the pause. In a later run of two pauses, none of 24 lapsed.
 Upgrading three replicas of the last release in turn, with two farms before and three after, lapsed no grant.
 
 On whole nodes, between rounds, with IPv4 headers and in MB for 31 days:
