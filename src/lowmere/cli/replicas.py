@@ -1,10 +1,8 @@
 """The commands that run a replica and change the set of replicas. See docs/how-to/replicas.md."""
 
 import contextlib
-import json
 import logging
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 
@@ -21,6 +19,7 @@ from lowmere.cli.remote import (
     one_at_a_time,
     segment,
 )
+from lowmere.cli.review_text import review_lines
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -264,7 +263,7 @@ def confirm(
         for feeder in review["feeders"]:
             earlier = joined_by_another(api.config.resolve().parent / "keys", feeder.pop("joined_by", {}))
             feeder["farms_not_on_their_latest_invitation"] = earlier
-        api.show(review, "\n".join(_review_lines(review)))
+        api.show(review, "\n".join(review_lines(review)))
         if api.json:
             return
         typer.confirm("Does all of this agree with your own records?", abort=True)
@@ -431,34 +430,3 @@ def _line(replica: dict[str, Any], address: str) -> str:
 
 def _say(api: ApiClient, message: str, *written: Path) -> None:
     api.show({"message": message, "written": list(map(str, written))}, message)
-
-
-def _review_lines(review: dict[str, Any]) -> Iterator[str]:
-    """What `confirm` shows. Every field that the digest covers is printed, or was checked by `confirm`."""
-    yield f"settings: {_fields(review['settings'])}"
-    for feeder in review["feeders"]:
-        roster = dict(feeder["roster"])
-        feeder_id, sites = roster.pop("feeder_id"), roster.pop("sites")
-        yield f"feeder {_value(feeder_id)}, with {len(sites)} farms: {_fields(roster)}"
-        caps = [f"  temporary cap: {_fields(cap)}" for cap in feeder["temporary_caps"]]
-        yield from caps or ["  no temporary cap"]
-        rest = {name: value for name, value in feeder.items() if name not in ("roster", "temporary_caps")}
-        yield from (f"  {name}={_value(value)}" for name, value in rest.items())
-        yield from (f"  {_fields(site)}" for site in sites)
-    yield from [f"tariff: {_fields(run)}" for run in review["tariff"]] or ["no loaded prices"]
-    for tariff_id, terms in review["tariff_terms"].items():
-        yield f"terms of tariff {_value(tariff_id)}: {_fields(terms)}"
-    yield f"logins_to_remove={_value(review['logins_to_remove'])}"
-    yield f"digest: {review['digest']}"
-
-
-def _fields(fields: dict[str, Any], prefix: str = "") -> str:
-    return "  ".join(
-        _fields(value, f"{name}.") if isinstance(value, dict) else f"{prefix}{name}={_value(value)}"
-        for name, value in fields.items()
-    )
-
-
-def _value(value: Any) -> str:
-    """As JSON, so that a name that a thief stored can't hide lines or move the cursor."""
-    return json.dumps(int(value) if isinstance(value, float) and value.is_integer() else value)
