@@ -96,6 +96,31 @@ def test_replays_from_a_farms_earlier_boots_cost_it_no_signal(chain):
         assert not chain.run(now_s, now_s + 10)
 
 
+def test_replays_from_earlier_boots_do_not_shut_out_a_farm_that_restarts(chain):
+    earlier = [chain.farm, *(Farm(bytes([boot]) * 8, relays="a") for boot in range(9))]
+    recorded = [(Path("a"), data) for farm in earlier for _, data in farm.report(30)]
+    chain.carry(30, recorded)
+    chain.farm = Farm(b"boot-two", relays="a")
+    chain.owner.greeted(30 + OWNER_AHEAD_S, SITE, b"boot-two")
+    for now_s in range(40, 130, 10):
+        chain.carry(now_s - 0.1, recorded)
+        lapsed = chain.run(now_s, now_s + 10)
+    assert not lapsed
+
+
+def test_a_replay_from_an_earlier_boot_does_not_displace_a_silent_farm_that_has_its_session(chain):
+    chain.owner.greeted(30 + OWNER_AHEAD_S, SITE, chain.farm.machine.boot)
+    assert not any(chain.carry(99, Farm(b"boot-old").report(0)))
+    assert chain.farm.hear(100, signalled(chain, 100))
+
+
+def test_a_feeders_next_owner_takes_back_names_that_a_revoked_replica_gave_another_feeder(chain):
+    (book := chain.books["a"]).register("elsewhere", NAME)
+    book.register(FEEDER, NAME)
+    ((path, data),) = chain.farm.report(30)
+    assert book.take(30, data, path, False)[0] == FEEDER
+
+
 def test_junk_and_names_that_no_register_admits_are_not_taken(chain):
     chance, book = random.Random(0), chain.books["a"]
     junk = [b"\x01" + NAME + chance.randbytes(size) for size in range(60)] + [b"", bytes(2000)]

@@ -9,7 +9,14 @@ from typing import NoReturn
 
 from lowmere.core.protocol.datagrams.messages import Arrival, Arrivals, FarmNames, Replies, Sealed
 from lowmere.core.protocol.datagrams.relay import KEPT_S, ReplyBook
-from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, NONCE_BYTES, farm_key, farm_name, key_as_text
+from lowmere.core.protocol.datagrams.sealing import (
+    KEY_HEADER,
+    NONCE_BYTES,
+    farm_key,
+    farm_name,
+    header_of,
+    key_as_text,
+)
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.coalescing import Coalescer
@@ -60,7 +67,11 @@ class DatagramPort:
         self._book.list_number = number
 
     def take(self, data: bytes, sender: udp.Source | PeerSocket) -> None:
-        """Take a datagram, from either transport."""
+        """Take a datagram, from either transport. A connection carries only its own farm's."""
+        if not isinstance(sender, udp.Source) and not header_of(data).startswith(
+            farm_name(self._cluster_key, sender.site_id, sender.fingerprint)
+        ):
+            return
         taken = self._book.take(self._uptime_s(), data, sender, not isinstance(sender, udp.Source))
         if isinstance(taken, bytes):
             _send(sender, taken)

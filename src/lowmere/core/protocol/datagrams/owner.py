@@ -18,8 +18,8 @@ from lowmere.core.protocol.signal_messages import STEPS_PER_S, Signal
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S
 
 SAME_TICK_S = 0.8 * TICK_S  # Replies go by every route that a farm used so long before its last one.
-# Another computer with a farm's keys is served once the first has been silent for so long, and so is absent
-# from the live sum. Otherwise both could use a grant that was counted once.
+# Another computer with a farm's keys is served once the first has no session, and has been silent for so
+# long that it is absent from the live sum. Otherwise both could use a grant that was counted once.
 OTHER_BOOT_S = (LATE_TICKS + 2) * TICK_S
 IDLE_AFTER_S = PERIOD_S + 1  # with no signal for any farm, after which each request is answered at once
 CROSSING_S = 0.5  # A request that lacks a signal so soon after it may only have crossed it on the way.
@@ -48,6 +48,7 @@ class _Farm:
     newest: int = -1  # counter
     routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
     signalled: _Signalled | None = None
+    has_session: bool = False
 
 
 class FarmRoutes:
@@ -76,17 +77,16 @@ class FarmRoutes:
         """Serve the boot that has just been given the farm's session. With none, serve only that session."""
         if site_id not in self._farms or self._farms[site_id].boot != boot:
             self._farms[site_id] = _Farm(boot, now_s)
-        self._farms[site_id].heard_s = now_s
+        self._farms[site_id].heard_s, self._farms[site_id].has_session = now_s, True
         self._expect(site_id)
         if not boot:
-            self._farms[site_id].heard_s = math.inf
             del self._expected[site_id]
 
     def left(self, now_s: float, site_id: str) -> None:
         """Note that a farm's session has ended, and so has its TLS connection."""
         if farm := self._farms.get(site_id):
             farm.routes = {way: route for way, route in farm.routes.items() if not way[1]}
-            farm.heard_s = min(farm.heard_s, now_s)
+            farm.heard_s, farm.has_session = farm.heard_s if farm.boot else now_s, False
 
     def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
         """The site that a datagram speaks for; None if it may speak for none."""
@@ -94,7 +94,7 @@ class FarmRoutes:
             return None
         (_, boot, counter), heard_s = split_header(arrival.header), now_s - arrival.age_s
         farm = self._farms.get(site_id)
-        if not farm or (farm.boot != boot and heard_s > farm.heard_s + OTHER_BOOT_S):
+        if not farm or (farm.boot != boot and not farm.has_session and heard_s > farm.heard_s + OTHER_BOOT_S):
             farm = self._farms[site_id] = _Farm(boot, heard_s)
         if farm.boot != boot or counter <= farm.newest - REORDERING:
             return None

@@ -82,12 +82,15 @@ class _Farm(Generic[Sender]):
     is_idle: bool = False
     boots: dict[bytes, _Boot[Sender]] = field(default_factory=dict)
 
-    def boot(self, now_s: float, boot: bytes) -> _Boot[Sender] | None:
-        """The record of a boot, if it has one or there is room. Only an idle one makes way."""
+    def boot(self, now_s: float, boot: bytes, is_over_tls: bool) -> _Boot[Sender] | None:
+        """The record of a boot, if it has one or there is room.
+
+        An idle one makes way. Any does for a datagram over TLS, which can't be a replay of an earlier boot's.
+        """
         if boot not in self.boots:
             if len(self.boots) >= MOST_BOOTS:
                 idlest = min(self.boots, key=lambda each: self.boots[each].counted_from_s)
-                if now_s < self.boots[idlest].counted_from_s + 2 * TICK_S:
+                if not is_over_tls and now_s < self.boots[idlest].counted_from_s + 2 * TICK_S:
                     return None
                 del self.boots[idlest]
             self.boots[boot] = _Boot(now_s)
@@ -106,10 +109,8 @@ class ReplyBook(Generic[Sender]):
         self._farms: dict[str, dict[bytes, _Farm[Sender]]] = {}  # that have been heard, by feeder and name
 
     def register(self, feeder_id: str, names: bytes) -> None:
-        """Serve these names for a feeder, joined, in place of its last ones."""
-        if names == (before := self._names.get(feeder_id, b"")):
-            return
-        for name in _each_name(before):
+        """Serve these names for a feeder, joined, in place of its last ones and of any other feeder's."""
+        for name in _each_name(self._names.get(feeder_id, b"")):
             if self._feeders.get(name) == feeder_id:
                 del self._feeders[name]
         self._names[feeder_id] = names
@@ -132,7 +133,7 @@ class ReplyBook(Generic[Sender]):
         if contents is None or len(contents) < REQUEST.size:
             return None
         self._farms[feeder_id][name] = farm
-        if not (run := farm.boot(now_s, boot)) or not run.admits(now_s, counter):
+        if not (run := farm.boot(now_s, boot, is_over_tls)) or not run.admits(now_s, counter):
             return None
         farm.is_idle = False
         receipt, kind, waited = REQUEST.unpack_from(contents)
