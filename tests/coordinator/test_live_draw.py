@@ -43,8 +43,8 @@ class Substation:
         self.enrol({"one": MeterEnrolment(), "other": MeterEnrolment()})
 
     def enrol(self, meters):
-        self.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, encode(meters))
-        self.scene.owner.follow_meters(Meters(ROSTER.feeder_id, meters))
+        revision = self.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, encode(meters))
+        self.scene.owner.follow_meters(Meters(ROSTER.feeder_id, meters, revision=revision))
 
     async def run(self, seconds, **parts_of_cap):
         for _ in range(seconds // 5):
@@ -143,6 +143,30 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
     assert await now_after(0)
     assert not await now_after(TICK_S + 6)
     assert not await now_after(70) and await station.problems("has stored nothing")
+
+
+async def test_meters_that_stop_between_ticks_are_stored_at_the_next_look_and_the_draw_is_dropped(station):
+    station.scene.owner.is_upgraded, clock = True, station.scene.clock
+    await station.run(30, one=0.9, other=0.9)
+    clock._now_s += 6
+    await station.recorder.record([station.scene.owner], only_news=True)
+    assert (await station.live()).now.draw_kw
+    clock._now_s += 2  # The readings are 13 s old, and the record is not yet due.
+    await station.recorder.record([station.scene.owner], only_news=True)
+    assert (await station.live()).now.draw_kw is None
+
+
+async def test_a_finding_about_the_meters_between_ticks_reaches_the_next_owner(station):
+    station.scene.owner.is_upgraded = True
+    await station.run(30, one=0.9, other=0.9)
+    meters = station.scene.owner.live_loop.state.meters
+    meters.suspects, meters.lag.ticks = frozenset(meters.monitors), 1
+    await station.record()
+    meters.lag.ticks = 3  # It is worse, but the alarm is of the same kind.
+    await station.recorder.record([station.scene.owner], only_news=True)
+    await station.change_owner()
+    inherited = station.scene.owner.live_loop.state.meters
+    assert inherited is not meters and inherited.lag.ticks == 3
 
 
 async def test_a_deposed_owner_is_not_believed_and_can_write_no_more(station):

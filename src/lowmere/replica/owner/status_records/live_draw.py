@@ -150,4 +150,5 @@ def _findings_in(record: DrawRecord) -> bytes:
         for each in status.constraints
     ]
     shown = kinds, caps, status.meters, status.why_no_signal, status.is_doubted, status.response_s
-    return encode((shown, record.now_s // INTERVAL_S, state.sums, state.meters.suspects, state.dispute))
+    of_meters = state.meters.suspects, state.meters.gain_check.finding, state.meters.lag.ticks, state.dispute
+    return encode((shown, record.now_s // INTERVAL_S, state.sums, of_meters))
