@@ -9,15 +9,18 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
+from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.messages import Absence, to_farm
 from lowmere.core.secagg.live.values import CARRY_TICKS, TICK_S, PlainSum, Ranges
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.owner.absence_notices import AbsenceNotices
+from lowmere.replica.owner.live_sum import LiveSum
 from lowmere.replica.owner.signal_sender import SignalSender
 from lowmere.store.backup import read_store
 from lowmere.store.feeder_log import FeederLog, Fenced
 from lowmere.store.layout import FeederKeys
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator.test_monitor import ROSTER, Store, roster, scene  # noqa: F401
 from tests.secagg.live_rig import START_S, Feeder
 
@@ -47,6 +50,28 @@ async def test_the_record_is_stored_only_under_the_owners_fence_and_is_in_no_bac
     store.put(keys.owner, b"")
     backup = await read_store(store)
     assert keys.roster in backup and keys.epochs not in backup
+
+
+@pytest.mark.parametrize("changed", ["", "replica_list", "recovery_epoch", "first_round"])
+def test_a_record_names_the_signed_replica_list_and_the_recovery(changed):
+    def context(**changes: object) -> bytes:
+        named = {"replica_list": b"signed", "recovery_epoch": 0, "first_round": 0} | changes
+        store = SimpleNamespace(**named, is_upgraded=True, replicas=SimpleNamespace(majority=2))
+        live_sum = LiveSum("f", 1, SimulatedClock(START_S), {}, None, print)
+        live_sum.resume(SumRecord(), store, store, store)
+        live_sum.machine.follow(0.0, SumPlan(SITES, RANGES, 0.0))
+        return live_sum.machine.carried.record().context
+
+    assert (context(**{changed: 1}) == context()) == (not changed)
+
+
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_the_keepers_are_asked_only_under_the_signals_lease(has_lease):
+    store = SimpleNamespace(replica_list=b"", is_upgraded=True, replicas=SimpleNamespace(majority=2))
+    live_sum = LiveSum("f", 1, SimulatedClock(START_S), {}, None, print)
+    live_sum.resume(SumRecord(), store, store, RecoveryMarker())
+    live_sum.signals = SimpleNamespace(has_lease=has_lease)
+    assert live_sum.machine.carried.may_ask() == has_lease
 
 
 def test_a_farm_that_came_back_with_no_session_is_told_of_each_absence_before_every_open_until_it_answers():
