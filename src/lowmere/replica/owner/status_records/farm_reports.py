@@ -69,8 +69,8 @@ class ReportRecorder:
 
     async def record(self) -> None:
         """Store the reports if they have changed, at most every WRITE_EVERY_S."""
-        owner, register = self._owner, self._owner.roster_sync.register
-        if not owner.machine or not register or time.monotonic() < self._written_s + WRITE_EVERY_S:
+        owner, machine, register = self._owner, self._owner.machine, self._owner.roster_sync.register
+        if not machine or not register or time.monotonic() < self._written_s + WRITE_EVERY_S:
             return
         if self._reports is None:
             self._reports = self._stored = await read_reports(self._client, owner.feeder_id)
@@ -80,7 +80,7 @@ class ReportRecorder:
         if not owner.new_reports and register.revisions == self._revisions:
             return
         new, owner.new_reports, self._revisions = owner.new_reports, {}, None
-        too_old = owner.machine.participants.not_upgraded
+        too_old = machine.participants.not_upgraded
         heard = {
             site_id: Report(
                 each.software + TOO_OLD * (site_id in too_old),
