@@ -21,6 +21,7 @@ from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import under
 from lowmere.store.feeder_log import FeederLog, Fenced
+from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import plan
 from lowmere.store.upgrade import is_upgraded, mark_upgraded
 from tests.coordinator.test_worker import SETTINGS
@@ -136,5 +137,18 @@ async def test_a_takeover_is_seen_at_once_by_a_lease_and_a_heartbeat_whichever_r
     else:
         store.put(key, encode(taker))
     assert (await replicas.beat("a")).owners == {"f": taker}
+    with pytest.raises(Fenced):
+        await leases.confirm("f", fence, 1.0)
+
+
+async def test_a_restore_ends_every_lease_at_once():
+    store = Replicas().store
+    await mark_upgraded(store, list_revision=0)
+    fence, leases = (
+        (await assign(store, [Assign("f", 0, WorkerId("a", 0, "", ""))], 1.0))["f"],
+        FenceReader(store),
+    )
+    await leases.confirm("f", fence, 1.0)
+    await store.txn([], RecoveryMarker().writes())
     with pytest.raises(Fenced):
         await leases.confirm("f", fence, 1.0)

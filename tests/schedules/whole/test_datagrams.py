@@ -6,6 +6,8 @@ import math
 
 import pytest
 
+from lowmere.core.protocol.live_sum.messages import TickReport
+from tests.schedules.history import FarmSaid
 from tests.schedules.whole.scenario import REPLICAS, Fault
 from tests.schedules.whole.visits import run, status_of, until, watch
 from tests.schedules.whole.world import World
@@ -84,3 +86,15 @@ def test_a_farm_that_hears_only_datagrams_falls_back_after_two_rounds(monkeypatc
             assert (await status_of(world, "farm-04")).fallback and "farm-04" not in unsignalled(world)
 
     run(visit, kind="two meters")
+
+
+def test_a_farms_list_of_what_it_has_sent_counts_each_report_that_left_as_a_datagram():
+    async def visit(world: World) -> None:
+        await asyncio.sleep(35)
+        writer = world.farms["farm-04"]._writer
+        await world.at_farm("farm-04", writer.write())
+        said = (each for _, each in world.history if isinstance(each, FarmSaid) and each.site_id == "farm-04")
+        totals = {each.kind: each.messages for each in writer._database.totals()}
+        assert totals["TickReport"] == sum(isinstance(each.message, TickReport) for each in said) >= 3
+
+    run(visit, round_s=3600)
