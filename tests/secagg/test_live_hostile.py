@@ -20,7 +20,16 @@ from lowmere.core.protocol.live_sum.polled.messages import TickEntry
 from lowmere.core.secagg.field import WORD, P
 from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.live.keeper import Keeper
-from lowmere.core.secagg.live.shares import EPOCH_TICKS, STOCKS_PER_FARM, TAG_BYTES, Entry, Range, Seat
+from lowmere.core.secagg.live.shares import (
+    EPOCH_TICKS,
+    SLOT_BYTES,
+    STOCKS_PER_FARM,
+    TAG_BYTES,
+    Entry,
+    Range,
+    Seat,
+)
+from lowmere.core.secagg.live.tags import KEY_BYTES, Tagger
 from lowmere.core.secagg.live.values import NOT_COUNTED, TOP_LEVEL, Quantity, Ranges
 from lowmere.core.secagg.masks import SEED_BYTES, Refusal
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, Farm, Feeder
@@ -127,6 +136,15 @@ def test_a_share_that_is_changed_after_its_proof_is_left_out():
     hostile.tamper = only(PadStock, changed)
     assert {each.age[hostile.place] for each in feeder.run(5)} == {NOT_COUNTED}
     assert_moved_only_within_its_range(feeder, hostile)
+
+
+@pytest.mark.parametrize("changed", ["", "place", "number", "tick", "words"])
+def test_a_tag_is_good_for_only_its_farm_stock_tick_and_share(changed):
+    tagger, named = Tagger(bytes(KEY_BYTES)), {"place": 3, "number": 4, "tick": 5, "words": bytes(SLOT_BYTES)}
+    tag = tagger.of_stock(3, 4, 5, bytes(EPOCH_TICKS * SLOT_BYTES))[:TAG_BYTES]
+    if changed:
+        named[changed] = b"\1" * SLOT_BYTES if changed == "words" else named[changed] + 1
+    assert tagger.accepts(**named, tag=tag) == (not changed)
 
 
 def test_a_farm_that_proves_a_range_of_its_own_is_left_out():
