@@ -1,7 +1,7 @@
 """How soon the live signal resumes when its owner fails, and what the live loop costs a farm's line.
 
 Three real replicas and real farm controllers run on the wall clock, with the default heartbeat and patience.
-The feeder has no meter, so a new owner must deal an epoch of the live sum before it can send a signal.
+The feeder has no meter, so a new owner must take over the live sum before it can send a signal.
 """
 
 import argparse

@@ -64,6 +64,16 @@ def test_a_farm_returns_to_the_replica_of_its_connection_though_another_answers(
     assert [path for _, path in chain.sent[-5:]] == [Path("a")] * 5
 
 
+def test_a_farm_whose_relay_is_known_to_be_lost_gets_that_ticks_signal_at_its_first_retry():
+    chain = settled()
+    chain.paused.add("a")
+    chain.owner.lose("a")
+    assert chain.owner.can_signal(60.5 + OWNER_AHEAD_S, SITE)
+    assert not chain.owner.can_signal(80 + OWNER_AHEAD_S, SITE)
+    chain.run(60, 63)
+    assert chain.farm.receiver.held.issued_s == 60.5
+
+
 def test_a_lost_signal_is_sent_again_at_the_first_retry():
     chain = settled()
     chain.carry(60, chain.farm.report(60))

@@ -43,6 +43,27 @@ def test_no_grant_lapses_when_the_owners_replica_stands_still(kind, has_udp):
     run(visit, *faults, kind=kind, round_s=3600, beat_s=0.5)
 
 
+@pytest.mark.parametrize("is_the_owners", [True, False], ids=["the owner's replica", "another replica"])
+def test_farms_whose_relay_stands_still_in_mid_tick_miss_no_signal(is_the_owners):
+    async def visit(world: World) -> None:
+        def oldest_s() -> float:
+            return max(
+                world.loop.time()
+                + world.machines[site_id].uptime_ahead_s
+                - farm.round_client.machine.battery.signal.held.issued_s
+                for site_id, farm in world.farms.items()
+            )
+
+        await until_all_have_every_key(world)
+        await until(lambda: 3 < oldest_s() < 5, 30)
+        others = [name for name in REPLICAS if name != world.owner]
+        paused = world.owner if is_the_owners else others[0]
+        async with contextlib.asynccontextmanager(world.faults.pause)(world.machines[paused], ""):
+            assert max(await watch(oldest_s, 40)) < 16
+
+    run(visit, kind="no meter", round_s=3600, beat_s=0.5)
+
+
 def test_signals_go_on_through_a_takeover_while_no_farm_can_connect(monkeypatch):
     async def visit(world: World) -> None:
         await until_all_have_every_key(world)

@@ -98,10 +98,10 @@ class DatagramLink:
         return heard
 
     def reached(self, site_ids: Iterable[str]) -> list[bool]:
-        """Whether each of these farms can be sent a reply."""
+        """Whether each of these farms can be sent a signal."""
         self.follow_register()
         now_s = self._clock.uptime_s()
-        return [self.routes.reaches(now_s, site_id) for site_id in site_ids]
+        return [self.routes.can_signal(now_s, site_id) for site_id in site_ids]
 
     def send(self, site_ids: list[str], message: TickToFarm) -> list[str]:
         """Send a message in reply to these farms' last datagrams. Returns the farms that it did not go to.

@@ -49,6 +49,7 @@ class _Farm:
     routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
     signalled: _Signalled | None = None
     has_session: bool = False
+    is_rerouting: bool = False  # Its relay has been lost, so it will ask another for its next signal.
 
 
 class FarmRoutes:
@@ -105,7 +106,7 @@ class FarmRoutes:
         known = farm.routes.get(way := (relay, arrival.is_over_tls))
         if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > arrival.header):
             route = farm.routes[way] = _Route(arrival.header, math.ceil(now_s * STEPS_PER_S), heard_s)
-            last = farm.signalled
+            last, farm.is_rerouting = farm.signalled, False
             if (
                 last
                 and last.receipt != arrival.receipt
@@ -128,6 +129,11 @@ class FarmRoutes:
         farm = self._farms.get(site_id)
         return bool(farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S)
 
+    def can_signal(self, now_s: float, site_id: str) -> bool:
+        """Whether a signal would get to this farm: at once, or when it has found another relay."""
+        farm = self._farms.get(site_id)
+        return bool(farm and (farm.routes or farm.is_rerouting) and now_s < farm.heard_s + ROUTE_LIFE_S)
+
     def send(self, now_s: float, site_ids: Iterable[str], payload: bytes) -> list[str]:
         """Send these farms a payload that is no signal. Returns those that have no route."""
         return [each for each in site_ids if not self._send(now_s, each, payload, is_signal=False)]
@@ -136,10 +142,10 @@ class FarmRoutes:
         """Send these farms a signal. Returns those that have no route. Call `end_signals` after the last."""
         signalled, unreached = _Signalled(now_s, receipt_of(signal), encode(signal)), []
         for site_id in site_ids:
-            if self._send(now_s, site_id, signalled.payload, is_signal=True):
+            if self.can_signal(now_s, site_id):
                 self._farms[site_id].signalled = signalled
                 self._unanswered.pop(site_id, None)
-            else:
+            if not self._send(now_s, site_id, signalled.payload, is_signal=True):
                 unreached.append(site_id)
         return unreached
 
@@ -166,6 +172,7 @@ class FarmRoutes:
     def lose(self, relay: str) -> None:
         """Forget the routes through a relay."""
         for farm in self._farms.values():
+            farm.is_rerouting |= (relay, False) in farm.routes
             farm.routes = {way: route for way, route in farm.routes.items() if way[0] != relay}
 
     def outbox(self) -> list[tuple[str, Replies]]:

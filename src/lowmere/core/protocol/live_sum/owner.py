@@ -66,6 +66,7 @@ class OwnerLiveSum:
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s = math.inf
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
+        self._unheard: set[str] = set()  # since the takeover, until the next tick begins
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
 
     @property
@@ -227,6 +228,7 @@ class OwnerLiveSum:
                 epoch.greet(site_id, ready)
         if plan and self.deals.epochs:
             self._wait.begin(self._clock.began_s + FIRST_WAIT_S, set(plan.site_ids))
+            self._unheard = set(plan.site_ids)
         for site_id, (report, _) in inherited.reports.items():
             self._count_report(now_s, site_id, report)
         self._send_timing(now_s, sorted(inherited.reports.keys() | inherited.greetings.keys()))
@@ -238,9 +240,12 @@ class OwnerLiveSum:
             self._begin_tick()
 
     def _begin_tick(self) -> None:
+        """Farms that lost their relay with the last owner try another only once a signal is overdue."""
         self.deals.begin_tick(self._clock.tick)
         self._repeat_due_s, self._untimed = math.inf, set()
-        self._wait.begin(self._clock.began_s + REPORT_WAIT_S, self._presence.answering())
+        unheard, self._unheard = self._unheard, set()
+        until_s = self._clock.began_s + REPORT_WAIT_S + (FIRST_WAIT_S if unheard else 0.0)
+        self._wait.begin(until_s, self._presence.answering() | unheard)
         if not self.deals.epochs:
             self._wait.end()
 
@@ -264,6 +269,8 @@ class OwnerLiveSum:
         if report.tick > (tick := self._clock.tick):
             return
         self._presence.reported(site_id, report.tick)
+        if report.tick == tick:
+            self._unheard.discard(site_id)
         self.deals.reported(now_s, site_id)
         for share in report.shares:
             if epoch := self.deals.epoch(share.epoch):
