@@ -34,7 +34,7 @@ from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
 HISTORY_BYTES_PER_S = 8e6
 # A new cluster evens out its feeders after a minute, which must be over before costs are measured.
-COLD_START_S, COLD_START_S_PER_FARM = 50.0, 0.0007
+COLD_START_S, STARTING_S_PER_FARM_AND_CORE = 50.0, 0.035
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
 MEMORY, FOLDER_BYTES = Path("/dev/shm"), 100_000  # of one farm
@@ -106,6 +106,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
     round_s = given.round_s or (3600 if given.light else 120)
     sizes = {feeder_id(number): farms // given.feeders for number in range(given.feeders)}
     delays_s = deadline_delays_s(sizes, Timings.for_round(round_s).upload_window_s, round_s)
+    starting_s = STARTING_S_PER_FARM_AND_CORE * farms / given.processes / given.farm_parts
     return Plan(
         farms,
         given.feeders,
@@ -116,12 +117,13 @@ def plan_of(given: argparse.Namespace) -> Plan:
         chances=Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent),
         seed=given.seed,
         whole_farms=min(whole, farms) if given.light else farms,
-        warm_s=given.warm_s or COLD_START_S + COLD_START_S_PER_FARM * farms + QUIET_S,
+        warm_s=given.warm_s or COLD_START_S + starting_s + QUIET_S,
         spread_s=math.ceil(max(delays_s.values())),
         history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
         paused=given.pause,
         has_operator=given.operator,
+        starting_s=starting_s,
     )
 
 

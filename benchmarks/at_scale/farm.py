@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from benchmarks.at_scale.datagrams import KeptKeys, lose_while
 from benchmarks.at_scale.sums import no_noise
+from benchmarks.at_scale.turns import Turns
 from lowmere.client.connection import dialler
 from lowmere.core.grid.arrays import pack, unpack
 from lowmere.core.grid.samples import DeviceSample
@@ -71,13 +72,13 @@ class _Callback(NamedTuple):
 class RecordedFarm(RoundClient):
     """Records its deadlines, its reports to the live sum, its signals and the outcomes that it saves."""
 
-    def __init__(self, run: Run, traces: Traces, data: Path, records: Records) -> None:
+    def __init__(self, run: Run, traces: Traces, data: Path, records: Records, turns: Turns) -> None:
         site, plan, clock = traces.site, run.plan, WallClock()
         secret, feeder = farm_secret(plan.seed, site.site_id), feeder_id(traces.feeder)
         path = write_farm(data / site.site_id, run.keys, feeder, site, plan.servers, secret, run.settings)
         self._config = config = read_farm_config(path)
         list_cache = config.replica_list_cache()
-        dial = dialler(config.tls.client(), list_cache)
+        dial = turns.around(dialler(config.tls.client(), list_cache), lambda: self.link._limits)
         self._faulty_link = FaultyLink(config, dial, clock, plan.seed, lambda: None)
         super().__init__(config, clock, self._faulty_link.dial, self._note_saved, list_cache=list_cache)
         self._run, self._traces, self._records = run, traces, records
@@ -164,8 +165,8 @@ class WholeFarm(RecordedFarm):
 class LightFarm(RecordedFarm):
     """A farm with no planner, whose battery stays idle. Its messages have their real sizes and proofs."""
 
-    def __init__(self, run: Run, traces: Traces, data: Path, records: Records) -> None:
-        super().__init__(run, traces, data, records)
+    def __init__(self, run: Run, traces: Traces, data: Path, records: Records, turns: Turns) -> None:
+        super().__init__(run, traces, data, records, turns)
         _kept_keys(run).give(self, self._config)
         self.machine.live.read_kw = self._read_kw
         self.machine.round._local_update, self.machine.round._bids_for = _fixed_update, _unplanned_bids

@@ -16,6 +16,7 @@ import uvloop
 from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, WholeFarm
 from benchmarks.at_scale.lines import Lines
 from benchmarks.at_scale.sums import SumRecorder
+from benchmarks.at_scale.turns import Turns
 from lowmere.core.protocol import signal
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.secagg import mask_keys
@@ -28,7 +29,7 @@ from tests.scale_check.plan import Run, number_in
 from tests.scale_check.records import Records
 
 WHOLE_COST = 10  # a whole controller's work, in light farms
-STALL_LOOK_S = 0.25
+STALL_LOOK_S, START_BEHIND_S = 0.25, 0.05
 
 
 def run_farms(run: Run, part: int, processes: int, data: Path, out: Path) -> None:
@@ -87,16 +88,27 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     own_host = f"127.1.{part}.{index + 1}" if run.plan.servers[0].host.startswith("127.") else ""
     records, lines = Records(), Lines(run.plan.uplink_mbit_s, own_host)
     SumRecorder(records).attach()
-    farms = [kind(run, each, data, records) for each in traces]
+    turns, traces = Turns(), sorted(traces, key=lambda each: each.row)
+    farms = [kind(run, each, data, records, turns) for each in traces]
     gc.freeze()
+
+    tasks: list[asyncio.Task] = []
+
+    async def start_all() -> None:
+        """Feeder by feeder, and none while this process is behind with those that have started."""
+        for farm, each in zip(farms, traces, strict=True):
+            await asyncio.sleep(run.connect_s + run.plan.starting_s * each.row / run.plan.farms - time.time())
+            while turns.waited_s > START_BEHIND_S:
+                await asyncio.sleep(START_BEHIND_S)
+            await turns.wait()
+            tasks.extend(map(asyncio.create_task, farm.start()))
 
     async def run_all() -> None:
         clock = WallClock()
         await clock.sleep_until(run.connect_s)
-        watching = _record_stalls(records), _record_traffic(run, lines, records)
-        tasks = list(
-            map(asyncio.create_task, [*watching, *(work for farm in farms for work in farm.start())])
-        )
+        records.add("ready", time.time())
+        work = turns.run(), _record_stalls(turns, records), _record_traffic(run, lines, records), start_all()
+        tasks.extend(map(asyncio.create_task, work))
         for round in run.rounds:
             await clock.sleep_until(run.settings.start_of(round) - SAMPLE_S)
             for farm in farms:
@@ -111,12 +123,12 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     uvloop.run(run_all())
 
 
-async def _record_stalls(records: Records) -> None:
+async def _record_stalls(turns: Turns, records: Records) -> None:
     """How late this process is. Its farms are as late, through no fault of the replicas'."""
     while True:
         due_s = time.time() + STALL_LOOK_S
         await asyncio.sleep(STALL_LOOK_S)
-        records.add("stalls", due_s, time.time() - due_s)
+        records.add("stalls", due_s, time.time() - due_s, turns.waited_s)
         gc.collect(0)
         gc.freeze()
 

@@ -55,14 +55,15 @@ def _print_round(figures: Figures, round: int) -> None:
 def _print_load(figures: Figures) -> None:
     """Where the machine's time went, in each part of the run. It shows whether the load was the limit."""
     run, traffic, stalls = figures.run, figures.tables["traffic"], figures.tables["stalls"]
-    print("from s: the cores of relays, workers, other replica processes and farms; how late farms ran")
+    print("from s: the cores of relays, workers, other replica processes and farms; farms late, and queued")
     for from_s, until_s in pairwise(run.samples_s[:: QUIET_S // SAMPLE_S]):
         cpu_s = figures.cpu_s(from_s, until_s)
         parts_s = [cpu_s.pop(name, 0.0) for name in TICK_PROCESSES]
         before, after = (traffic["cpu_s"][traffic["at_s"] == at_s].sum() for at_s in (from_s, until_s))
         cores = " ".join(f"{s / QUIET_S:.2f}" for s in (*parts_s, cpu_s.total(), after - before))
-        late_s = stalls["late_s"][(stalls["at_s"] >= from_s) & (stalls["at_s"] < until_s)].max(initial=0)
-        print(f"  {from_s - run.start_s:.0f}: {cores}; {late_s:.1f} s")
+        then = where(stalls, (stalls["at_s"] >= from_s) & (stalls["at_s"] < until_s))
+        late_s, queued_s = (then[name].max(initial=0) for name in ("late_s", "queued_s"))
+        print(f"  {from_s - run.start_s:.0f}: {cores}; {late_s:.1f} s, {queued_s:.1f} s")
 
 
 def _print_costs(figures: Figures, from_s: float, until_s: float) -> None:

@@ -43,7 +43,7 @@ class Figures:
         finite_s = waits_s.clip(max=plan.round_s)  # The next chance is a whole round later.
         sums, wrong_sums = check_sums(self.tables)
         stalls, owned = self.tables["stalls"], self.tables["owned"]
-        began_s = max(self.tables["farms"]["began_s"], default=run.end_s)
+        began_s = max(self.tables["ready"]["at_s"], default=run.end_s)
         filled_s = max(self.tables["filled"]["at_s"], default=run.end_s)
         figures = {
             "farms": plan.farms,
@@ -69,6 +69,8 @@ class Figures:
             "wrong_sums": wrong_sums,
             "wrong_outcomes": self.wrong_outcomes(),
             "load_late_p99_s": quantile(stalls["late_s"][stalls["at_s"] > span_s[0]], 0.99),
+            "load_queued_p99_s": quantile(stalls["queued_s"][stalls["at_s"] > span_s[0]], 0.99),
+            "started_s": max(self.tables["farms"]["began_s"], default=run.end_s) - run.connect_s,
             "load_began_late_s": max(began_s, filled_s) - run.connect_s,
         }
         return {

@@ -33,12 +33,13 @@ class Plan(msgspec.Struct, frozen=True):
     chances: Chances
     seed: int
     whole_farms: int  # that run the whole controller. The others are light.
-    warm_s: float  # from when all farms start until the first round
+    warm_s: float  # from when farms begin to start until the first round
     history_days: int
     spread_s: float  # from the first feeder's deadline to the last's
     uplink_mbit_s: float | None = None  # of each farm
     paused: int = 0  # how many replicas stand still: see `Run.pause_s`
     has_operator: bool = False
+    starting_s: float = 0.0  # over which farms start, since each process must do the handshakes of thousands
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")

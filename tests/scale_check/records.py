@@ -24,7 +24,8 @@ TABLES = {
     "reports": "report farm fence tick at_s kw dither low_kw high_kw",
     "entries": "feeder at_s reports",  # each sum that a keeper was asked for, and how many reports it counts
     "counted": "report",  # those reports, entry after entry
-    "stalls": "at_s late_s",  # of a process of farms
+    "stalls": "at_s late_s queued_s",  # of a process of farms: its timers, and its sessions' messages
+    "ready": "at_s",  # when one could begin to start its farms
     "traffic": "at_s bytes cpu_s",  # so far: on the lines of one process's farms, with headers; and its CPU
     "sums": "feeder measured_s stored_s kw",  # as the store showed them
     "rounds": "feeder round version digest counted checked due_s",  # likewise; version 0 was refused
