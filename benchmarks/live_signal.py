@@ -27,7 +27,6 @@ from benchmarks.signal_farms import Counts, run_farms
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.settings import Settings, Timings
-from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.lab.cluster.local import cluster_folders
@@ -53,6 +52,7 @@ ROUND_S, BUSY_S = 120.0, 30.0  # a round's length, and the part of it in which i
 GIVE_UP_S = 60.0
 MONTH_S = 30 * 86400
 HEADER_BYTES = {"IPv4": 52, "IPv6": 72}  # IP, and TCP with timestamps
+UDP_SAVES_BYTES = 24  # of those
 SEGMENT_BYTES = 1428  # Loopback's segments are larger than a real line's.
 
 
@@ -99,6 +99,7 @@ class Coop:
             max(part.ticks for part in parts),
             parts[0].deal_bytes,
             {port: each for part in parts for port, each in part.tcp.items()},
+            [each for part in parts for each in part.udp],
         )
 
     async def leader(self) -> str:
@@ -137,27 +138,29 @@ class Coop:
 
 
 async def measure_traffic(coop: Coop) -> None:
-    """From the kernel's counters: a stretch with only ticks, and then one with round 2."""
-    samples, ticks, second_s = [], [], coop.settings.start_of(2)
+    """From counts of segments and datagrams: a stretch with only ticks, and then one with round 2."""
+    samples, datagrams, ticks, second_s = [], [], [], coop.settings.start_of(2)
     for moment_s in second_s - ROUND_S + BUSY_S, second_s - TICK_S, second_s + BUSY_S:
         await WallClock().sleep_until(moment_s)
         counts = await coop.counts(with_tcp=True)
         assert len(counts.tcp) == coop.farms, f"{len(counts.tcp)} connections for {coop.farms} farms"
         samples.append([counts.tcp[port] for port in sorted(counts.tcp)])
+        datagrams.append([(size - UDP_SAVES_BYTES * count, count) for size, count in counts.udp])
         ticks.append(counts.ticks)
     (quiet, busy), (quiet_ticks, busy_ticks) = np.diff(samples, axis=0), np.diff(ticks)
     each_tick = quiet / quiet_ticks  # by farm: bytes and segments
+    each_udp = np.diff(datagrams, axis=0)[0] / quiet_ticks
     each_round = busy - busy_ticks * each_tick
     evidence = await read_evidence(coop.stores["a"], coop.feeder.feeder_id)
     print(f"{coop.farms} farms; checked: {[len(each.checked) for each in evidence]}")
-    print(f"a deal and its stock are {counts.deal_bytes / 1e3:.1f} KB, due every {EPOCH_TICKS} ticks")
+    print(f"a deal with its tags is {counts.deal_bytes / 1e3:.1f} KB, due every {EPOCH_TICKS} ticks")
     for who, summarise in ("usual farm", np.median), ("mean farm", np.mean), ("keeper all month", np.max):
-        tick, round = summarise(each_tick, axis=0), summarise(each_round, axis=0)
+        tick = summarise(each_tick, axis=0) + summarise(each_udp, axis=0)
+        round = summarise(each_round, axis=0)
         for name, header_bytes in HEADER_BYTES.items():
             bulk = 1 + 2 * header_bytes / SEGMENT_BYTES  # Each segment has its acknowledgement.
             tick_bytes, round_bytes = tick @ (1, header_bytes), round @ (bulk, header_bytes)
-            # A ping and its pong are smaller than a tick.
-            ticks_mb = tick_bytes * MONTH_S * (1 / TICK_S + 1 / RESYNC_S) / 1e6
+            ticks_mb = tick_bytes * MONTH_S / TICK_S / 1e6
             rounds_mb = round_bytes * MONTH_S / 3600 / 1e6
             deals_mb = counts.deal_bytes * bulk * MONTH_S / TICK_S / EPOCH_TICKS / 1e6
             print(

@@ -18,10 +18,10 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.live_sum.messages import DealPads
+from lowmere.core.protocol.live_sum.messages import DealPads, StockTags
 from lowmere.core.protocol.messages import FromFarm, Pong, ToFarm
 from lowmere.core.protocol.signal_messages import Signal
-from lowmere.farm.config import read_farm_config
+from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import WallClock
 
@@ -37,8 +37,9 @@ class Counts(NamedTuple):
     # By battery: its owner's fence, when it first held that one's signal, and how long after the last signal.
     resumed: list[tuple[int, float, float]]
     ticks: int  # the most signals that one farm has had
-    deal_bytes: int  # of the last deal and its stock, at one farm
+    deal_bytes: int  # of the last deal, its stock and its tags, at one farm
     tcp: dict[int, tuple[int, int]]  # by port: each connection's bytes and segments, both ways
+    udp: list[tuple[int, int]]  # by farm: its datagrams' bytes and number, likewise
 
 
 class TimedFarm(RoundClient):
@@ -46,11 +47,26 @@ class TimedFarm(RoundClient):
 
     resumed, signals, deal_bytes, _held_s = (0, math.nan, math.nan), 0, 0, math.nan
 
+    def __init__(self, config: FarmConfig) -> None:
+        super().__init__(config, WallClock())
+        self.udp, outbox, received = (0, 0), self.ticks.machine.outbox, self.ticks.received
+
+        def counted(data: bytes) -> bytes:
+            self.udp = self.udp[0] + len(data), self.udp[1] + 1
+            return data
+
+        self.ticks.machine.outbox = lambda: [
+            (to, data if to.is_tls else counted(data)) for to, data in outbox()
+        ]
+        self.ticks.received = lambda data: received(counted(data))  # Those over TLS don't come this way.
+
     def hear(self, message: ToFarm) -> FromFarm | None:
         was_held, reply = self.machine.battery.signal.held, super().hear(message)
         self.signals += isinstance(message, Signal)
         if isinstance(message, DealPads):
             self.deal_bytes = len(encode(message) + encode(reply))
+        if isinstance(message, StockTags):
+            self.deal_bytes += len(encode(message))
         if isinstance(message, Signal | Pong):
             is_new = self.machine.battery.signal.held is not was_held
             if is_new and message.fence != self.resumed[0]:
@@ -83,7 +99,7 @@ def tcp_counters() -> dict[int, tuple[int, int]]:
 def run_farms(histories: dict[Path, History], pipe: Connection) -> None:
     """Answers each message on `pipe` with `Counts`; with the TCP counters if the message is true."""
     warm_up()
-    farms = {TimedFarm(read_farm_config(path), WallClock()): history for path, history in histories.items()}
+    farms = {TimedFarm(read_farm_config(path)): history for path, history in histories.items()}
     for farm, (first, *traces_kw) in farms.items():
         past = int(time.time() // INTERVAL_S) - first
         farm.machine.battery.history.record(first, *(kw[:past] for kw in traces_kw))
@@ -91,7 +107,15 @@ def run_farms(histories: dict[Path, History], pipe: Connection) -> None:
     def answer() -> None:
         tcp = tcp_counters() if pipe.recv() else {}
         resumed = [farm.resumed for farm in farms if farm.machine.site.battery.kwh]
-        pipe.send(Counts(resumed, max(farm.signals for farm in farms), next(iter(farms)).deal_bytes, tcp))
+        pipe.send(
+            Counts(
+                resumed,
+                max(farm.signals for farm in farms),
+                next(iter(farms)).deal_bytes,
+                tcp,
+                [farm.udp for farm in farms],
+            )
+        )
 
     async def run() -> None:
         asyncio.get_running_loop().add_reader(pipe.fileno(), answer)
