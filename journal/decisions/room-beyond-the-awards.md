@@ -29,3 +29,5 @@ It passed, and none had a breach. On 60 farms whose load grows it gained 0.056. 
 **What that cost showed.** A study in which both meters fall to half while batteries charge then had two breaches: the draw stayed at about 155% of the cap for half an hour. The gain check looked only for a jump in charging that the meters showed too little of. Beyond their awards batteries climb in small steps, each of which looked steady. So a climb of any length now starts a test too, if the meters miss too much of it, even soon after the last test. That alone left one breach in a like study, since each probe waited for the slow climb, at up to 170%. So after a whole cut a farm now returns at the full rate to where it was. Neither study now has a breach.
 
 Releasing only the awards during a test was tried first. Done in every test, it mended both studies. But on 200 dairy farms sound meters were then found to read 96%, with an alarm for five days, and the share fell from 0.924 to 0.903. The likely cause is the fall in charging just before each first probe. Done only on suspicion, or after a first gross probe, it left dips too small to show the fault on a spiky feeder, and the breach came back. Test: `tests/live_loop/test_gain_check.py`.
+
+With the full-rate return, the 200 farms got 0.922 and their worst lost 2.2%. The 60 with 1% deaf got 0.946, and their worst lost 4.1%, which is nearer the limit. The homes got 0.940 and the businesses 0.913. None had an alarm or a breach.
