@@ -15,7 +15,9 @@ from functools import partial
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.client.silence import SilenceLimits
-from lowmere.core.protocol.messages import ToFarm
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.live_sum.messages import TickToFarm
+from lowmere.core.protocol.messages import Pong, Signal, ToFarm
 
 PER_PASS = 8
 
@@ -52,6 +54,8 @@ class Turns:
 
         async def receive(connection: Connection) -> ToFarm:
             message, silence = await connection.receive(), limits()
+            if isinstance(message, Sealed | TickToFarm | Signal | Pong):  # These are cheap, and set clocks.
+                return message
             silence.heard_s = math.inf  # The message has come, so this wait is no silence of the relay's.
             try:
                 await self.wait()
