@@ -7,6 +7,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [What a large farm's floor adds to the live sum is unsure](a-floor-in-the-live-sum-is-unsure.md)
 - 2027-01-10: [The forecast's discharge yields to the live loop](a-forecast-yields-to-the-live-loop.md)
 - 2027-01-10: [A light load that tells the truth](a-light-load.md)
+- 2027-01-10: [The first runs of datagrams at scale, and a load that does not collapse](a-load-that-does-not-collapse.md)
 - 2027-01-10: [A longer horizon, and the coming congestion price](a-longer-horizon.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
