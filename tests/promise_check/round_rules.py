@@ -8,7 +8,7 @@ from lowmere.core.protocol.messages import FromFarm
 from tests.promise_check.change_rules import Order
 from tests.promise_check.timeline import Cases, HighWater, Timeline, grouped, rule
 
-MASKED = {"MaskedShare", "Sketch", "MaskTotal", "Stock", "StockSketch"}
+MASKED = {"MaskedShare", "Sketch", "MaskTotal", "PadStock", "Stock", "StockSketch"}
 SIGNED = {"Hello", "Renew", "NewerVersion"}  # These carry keys, or an outcome.
 SMALL = {each.__name__ for each in get_args(FromFarm)} - MASKED - SIGNED
 LONGEST_LIST = 10
@@ -150,7 +150,7 @@ def sums_hide_each_farm(run: Timeline) -> Cases:
 def no_series_leaves_a_farm(run: Timeline) -> Cases:
     """An unmasked message is too small for a day's readings, and a masked draw's size tells nothing"""
     yield from ((each.size < 400, each) for kind in SMALL for each in run[kind])
-    yield from ((each.size < 16_000, each) for each in run["Stock"] + run["MaskedShare"])
+    yield from ((each.size < 16_000, each) for each in run["PadStock"] + run["Stock"] + run["MaskedShare"])
     yield from ((each.size < 400 * len(run.setup.sites), each) for each in run["StockSketch"])
     for each in run["MaskedShare"]:
         is_usual = each.masked_bytes == run["MaskedShare"][0].masked_bytes
@@ -173,7 +173,8 @@ def honest_farms_are_not_named(run: Timeline) -> Cases:
 
 def _decided_by(run: Timeline, time_s: float) -> float:
     """The last round that can have been decided by this time, by the lists that were read later."""
-    return min((call.newest for call in run.having("rounds") if call.start > time_s), default=math.inf)
+    later = (call for call in run.having("rounds") if call.start > time_s)
+    return min((max([call.newest, *getattr(call, "waiting", [])]) for call in later), default=math.inf)
 
 
 @rule("ORD-1")

@@ -75,7 +75,7 @@ def _totals(run: Timeline) -> Iterator[str]:
     changes = run.having("audit")
     confirmed = sum(call.status == 200 for call in changes)
     yield f"Calls   {len(run['call'])}, with {len(changes)} changes, of which {confirmed} were confirmed"
-    ticks, signals = len(grouped(run["TickAnswer"], "tick")), len(grouped(run["Signal"], "sha"))
+    ticks, signals = len(grouped(run["EntryAnswer"], "tick")), len(grouped(run["Signal"], "sha"))
     yield f"Loop    {ticks} live sums, {signals} signals"
     loadings = loop_rules.loadings(run, loop_rules.true_draws_kw(run))
     peaks = (f"{name} {parts.max(initial=0):.0%}" for name, parts in loadings.items())
