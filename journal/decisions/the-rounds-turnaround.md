@@ -5,7 +5,18 @@ Date: 2027-01-10. Area: cap-check. Test: `tests/protocol/test_prepared.py`.
 **Problem.** At 7c100eed, with no outside copy, 900 farms had a p99 of 0.64 to 0.73 of a plain Flower round, and 10,000 farms 4.5 to 4.8 s. The targets are 0.35 and 2 s, with the copy on.
 Farms [go on evaluating the merged policy](no-early-sum.md). **Both targets are still missed.**
 
-The timings on 32 cores follow the trace.
+`benchmarks/flower 900 --rounds 12 --no-ticks`, in turn on 32 cores that ran nothing else. The later commit has all of this release's changes, and not only those below.
+
+| three runs each | 7c100eed, with no copy | now, with the copy and a month's history |
+|---|---|---|
+| p99, s | 0.70, 0.54, 0.55 | 0.63, 0.57, 0.52 |
+| over a Flower round | 0.76, 0.69, 0.82 | 0.83, 0.71, 0.68 |
+| a farm's CPU in the round, ms | 11.4, 10.6, 11.0 | 9.6, 9.2, 9.1 |
+| a farm's CPU in the hour, ms | 129, 118, 125 | 145, 138, 138 |
+| farms' memory, MiB | 1,430, 1,386, 1,404 | 1,639, 1,591, 1,640 |
+
+So the changes have paid for the copy, and **the p99 is no different**. The last two rows grew, and the cause was not traced. What a farm prepares is about 4 KB, by calculation, of its 1.8 MB.
+10,000 farms were run only once, with probes and no pair: a p99 of 5.8 s in round 1, and 4.7 s in round 2.
 
 Other figures are CPU time from one run each, on a machine whose load average was 60 to 120, unless they say otherwise.
 
@@ -63,7 +74,7 @@ If the check had already begun, the silent farm still costs about 2.6 s, and cos
 
 ## The trace, and the roofline
 
-On 32 quiet cores, with the copy on, and before the last row of the first table. The probes' own marks add some 10 ms to each step at 10,000 farms. Milliseconds, of round 2 at 10,000 and the median later round at 900:
+On 32 quiet cores, with the copy on, and before `Proposed` was made small. In that run of 900 farms, round 1 had a p99 of 1.36 s, which the paired runs did not repeat. The probes' own marks add some 10 ms to each step at 10,000 farms. Milliseconds, of round 2 at 10,000 and the median later round at 900:
 
 | until | 900: wall | farms' CPU | 10,000: wall | farms' CPU | owner's | three relays' |
 |---|---|---|---|---|---|---|
