@@ -28,7 +28,8 @@ def test_a_trials_report_gives_each_farms_year_and_fits_a_desktop_and_a_phone(pa
     )
     lowmere("fleet", "import", files, "--out", tmp_path / "fleet")
     lowmere("study", tmp_path / "fleet", "--out", tmp_path / "run", "--processes", 1)
-    assert "Years to pay back 300 EUR per kWh" in lowmere("report", tmp_path / "run", "--battery-price", 300)
+    said = lowmere("report", tmp_path / "run", "--battery-price", 300, "--value-meters")
+    assert "Years to pay back 300 EUR per kWh" in said
 
     page.goto((tmp_path / "run/report.html").as_uri())
     expect(page.locator(".answer", has_text="What is a year worth?")).to_contain_text("meters would add")
