@@ -11,6 +11,7 @@ All but the largest were on eight cores of a machine with a load of about 100, s
 | 4,000, 40 | keys kept, no signatures checked | 0 | 20.7 | 16 | 40 before the pause | 0 of 881 | 0.26 |
 | 100,000, 1,000, on 32 idle cores | the same | **all** | never | never | 4,207 | 0 of 16,016 | **5.7** |
 | 6,800, 68, in two processes | farms take turns | 0 | 17.6 | 34 | 69 before the pause | 0 of 1,717 | 0.13 |
+| 4,000, 40 | and a tick's messages don't queue | 0 | 13.8 | 9.7 | | 0 of 1,083 | 0.19 |
 
 ## A farm whose relay was lost missed a whole signal
 
@@ -19,8 +20,8 @@ Its grant did not lapse, but its gap was 20 s. It retried after 12 s, as designe
 - The owner drops a lost relay's routes, and counted only farms with a route as recipients. Now such a farm stays a recipient while its route would have lasted, and the signal waits for its retry. Counting a farm that never gets the signal costs only room.
 - A new owner has no report from those farms, so they were absent from its first whole tick. That tick now waits up to 4 s for the farms that it has not heard, and closes once they are in.
 
-The gap's p95 fell from 20.7 s to 17.6 s. The two changes were not measured apart. In 64 of the 68 feeders, the longest gap was about 13 s or less, apart from a few farms.
-The others had changed owner just before a tick. The likely cause is that the load queued their timers' settings, which it no longer does; that was not confirmed.
+At 4,000 farms, the gap's p95 fell from 20.7 s to 13.8 s. The two changes were not measured apart, and the load changed too. In the simulator, a takeover's gap fell from 19.9 s to under 16 s.
+At 6,800, four feeders that changed owner just before a tick had gaps of up to 17.6 s. The likely cause is that the load queued their timers' settings, which it no longer does; that was not confirmed.
 A feeder with two meters still can't signal such a farm after a takeover until its next signal.
 
 ## The collapse at 100,000
@@ -41,6 +42,8 @@ It never recovered in 500 s, with the farms on 19 cores and relays and workers o
 
 The price is that one machine can't show a cold start of 100,000 in 90 s, nor their turnaround. The report says how long the start took, and how long messages queued. Separate machines for the farms would show both.
 The load's lost lines had cut only datagrams over TLS. They now cut UDP too. About 1% of batteries are left out of the lapse figures for that.
+
+`benchmarks/signal` had counted no datagrams, and so gave 30 B a tick. It now gives 350 B, and 120 MB a month for the mean farm over IPv4; 135 MB over IPv6.
 
 ## CPU for a tick
 
