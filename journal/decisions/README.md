@@ -26,6 +26,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One live loop over a list of constraints, and one record](one-loop-and-one-record.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
+- 2027-01-10: [Relays reserve each tick for one owner](relays-reserve-each-tick.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)

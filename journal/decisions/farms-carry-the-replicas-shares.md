@@ -52,8 +52,7 @@ Of those 24 MB, reports are 10 and tags are 6. Most of the rest is the fifth dea
   and 0.034 and 0.007 in the new. One seed varies by 0.05, which is the test's whole margin, so it now takes all ten.
 - With polls gone, a farm that got no signal had no heartbeat, and stayed on a paused relay for a minute. The empty reply to its datagram is now that.
 
-**What is left.** A link may be cut in the second between a tick's reports and its entry, and leave the owner with one relay. That owner can still ask the keepers on that relay,
-unknown to its successor. If they are one from each group, replicas could later subtract two sums of one tick. Waiting for a majority of relays to confirm each tick would end that.
+**What was left.** An owner that was cut off between a tick's reports and its entry could ask about the same tick as its successor. [Relays now reserve each tick](relays-reserve-each-tick.md).
 
 **The last release's sum** shares the deals, keepers and stocks' checks, and has the rest in `live_sum/polled/`. The kind that is wanted is dealt beside the other. Stopping one before
 dealing the other would be simpler, but a deal can take longer than a grant lasts.

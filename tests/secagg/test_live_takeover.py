@@ -25,7 +25,6 @@ from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, Ranges
-from tests.open_bugs import still_open
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, RELAYS, Feeder
 from tests.secagg.test_live_hostile import only
 from tests.secagg.test_live_sum import assert_exact, longest_gap_s
@@ -189,11 +188,10 @@ def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(rel
     feeder.asked.update({relay: AskedTick() for relay in restarted})
     feeder.link_delays_s = lambda relay: [2.0] * (len(relays) > 1)  # A lone relay never answers.
     take_over(feeder, 0.5, relays=relays)
-    assert [each.tick for each in feeder.run(2)] == [asked + 1, asked + 2]
+    assert [each.tick for each in feeder.run(2.4)] == [asked + 1, asked + 2]
     assert_one_entry_a_tick(feeder)
 
 
-@still_open("an owner sends a tick's entry without waiting for a majority of relays to hear of it")
 def test_an_owner_that_is_cut_off_with_its_own_relay_in_mid_tick_gives_no_second_sum_of_that_tick():
     feeder = running(ticks=3.9)
     feeder.link_delays_s = lambda relay: [0.0] * (relay == "a")

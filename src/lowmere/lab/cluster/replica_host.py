@@ -34,7 +34,7 @@ from lowmere.replica.worker.relay_links import RelayConnector, relay_connector
 from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.logs import log_to_stderr
 
-STORE_LOOK_S = 0.002  # between looks at whether a live sum's record has been stored
+LOOK_S = 0.002  # between looks at whether a live sum still awaits the store or the relays
 FASTEST = 100_000  # simulated seconds in a real one, by which relays limit a farm's messages
 
 # By the kind of entry, and whether it is stored yet.
@@ -85,18 +85,18 @@ class PacedProcess:
                 self._runner.send(control.Owned({}, statuses=statuses))
             elif isinstance(message, control.Exchange):
                 await self._counts.catch_up(message.sent, message.wait_s)
-                await self._await_store(message.wait_s)
+                await self._await_replicas(message.wait_s)
                 self.clock.wake_sleepers()
                 await let_tasks_run()
-                await self._await_store(message.wait_s)
+                await self._await_replicas(message.wait_s)
                 sent = await self._counts.newly_sent()
                 self._runner.send(control.Owned(self._owned(), sent, self.clock.next_timer_s()))
 
-    async def _await_store(self, wait_s: float) -> None:
+    async def _await_replicas(self, wait_s: float) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_s):
-                while any(owner.live_sum.is_storing for owner in self.owners()):
-                    await asyncio.sleep(STORE_LOOK_S)
+                while any(owner.live_sum.awaits_replicas for owner in self.owners()):
+                    await asyncio.sleep(LOOK_S)
 
     def owners(self) -> list[Owner]:
         """Those that have loaded their feeders. Each is given the load's steps when it is first seen."""

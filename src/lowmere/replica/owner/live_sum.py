@@ -108,9 +108,9 @@ class LiveSum:
                 self._flush()
 
     @property
-    def is_storing(self) -> bool:
-        """Whether a record is on its way to the store."""
-        return self._is_unstored.is_set()
+    def awaits_replicas(self) -> bool:
+        """Whether a record is on its way to the store, or a tick to the relays."""
+        return self._is_unstored.is_set() or self.machine.carried.is_reserving
 
     @property
     def wants_readings(self) -> bool:

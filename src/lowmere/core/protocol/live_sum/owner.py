@@ -26,7 +26,7 @@ from lowmere.core.protocol.live_sum.presence import Presence
 from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, context_of
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
 from lowmere.core.protocol.live_sum.tick import EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
-from lowmere.core.protocol.relay.messages import LastAsked, LiveFromRelay, ToRelay
+from lowmere.core.protocol.relay.messages import LiveFromRelay, TickFromRelay, ToRelay
 from lowmere.core.secagg.live.shares import Seat, Terms
 from lowmere.core.secagg.live.values import SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -62,7 +62,7 @@ class OwnerLiveSum:
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._new_epoch)
-        self._asked = AskedTicks(now_s, start.majority)
+        self._asked = AskedTicks(now_s if start.record.epochs else -math.inf, start.majority)
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s = math.inf
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
@@ -90,6 +90,11 @@ class OwnerLiveSum:
     def has_unstored(self) -> bool:
         """Whether an epoch is waiting for `record` to be stored."""
         return not all(epoch.is_stored for epoch in self.deals.epochs)
+
+    @property
+    def is_reserving(self) -> bool:
+        """Whether a tick is waiting for the relays to reserve it."""
+        return self._wait.is_held and self.may_ask()
 
     def record(self) -> SumRecord:
         """What the next owner needs."""
@@ -177,8 +182,9 @@ class OwnerLiveSum:
 
     def from_relay(self, now_s: float, relay: str, message: LiveFromRelay) -> SumReading | None:
         """Take a relay's message."""
-        if isinstance(message, LastAsked):
+        if isinstance(message, TickFromRelay):
             self._asked.answered(relay, message)
+            self._wait.resume(now_s)
             self.advance(now_s)
         return None
 
@@ -295,12 +301,12 @@ class OwnerLiveSum:
         self._presence.give_up_departed()
         if not self.deals.epochs or self._clock.tick <= self._asked.last:
             self._wait.end()
-        elif not self.may_ask() or (
-            self.deals.epochs[0].is_inherited and not self._asked.is_known(self._clock)
-        ):
+        elif not self.may_ask() or not self._asked.is_known(self._clock):
             self._wait.due_s = now_s + RETRY_S
+        elif not self._asked.reserve(self._clock.tick):
+            self._wait.hold()
         elif self.deals.ask(min(self._clock.began_s, now_s)):
-            self._asked.asking(self._clock.tick)
+            self._asked.last = self._clock.tick
             self._wait.end()
             self._repeat_due_s = now_s + REPEAT_S
         else:

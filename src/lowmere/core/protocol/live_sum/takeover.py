@@ -7,7 +7,7 @@ from lowmere.core.protocol.live_sum.messages import Ready, TickReport
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.live_sum.tick import TickClock
-from lowmere.core.protocol.relay.messages import Asking, LastAsked, Resume, ToRelay
+from lowmere.core.protocol.relay.messages import Asking, Reserved, Resume, TickFromRelay, ToRelay
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.live.values import TICK_S
 
@@ -19,37 +19,49 @@ SILENT_S = TICK_S + FIRST_WAIT_S  # with sessions but no reports, after which no
 class AskedTicks:
     """Keeps two owners from asking the keepers about one tick (P5): see relay/ticks.py."""
 
-    def __init__(self, now_s: float, majority: int) -> None:
-        """`majority` is of the replicas."""
+    def __init__(self, took_over_s: float, majority: int) -> None:
+        """`took_over_s` is -inf if no earlier owner stored an epoch. `majority` is of the replicas."""
         self.last = 0  # that any owner is known to have asked about
-        self._began_s, self._majority = now_s, majority
+        self._began_s, self._majority = took_over_s, majority
         self._relays: dict[str, None] = {}
-        self._answered: set[str] = set()  # replicas
+        self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
+        self._wanted, self._reserved = 0, set[str]()  # a tick, and the replicas that have reserved it for us
         self._outbox: list[tuple[str, ToRelay]] = []
 
     def relay_linked(self, relay: str) -> None:
         """Ask a relay what it has seen. Its name is its replica's, a slash, and anything."""
         self._relays[relay] = None
         self._outbox.append((relay, Resume()))
+        if self._wanted > self.last:
+            self._outbox.append((relay, Asking(self._wanted)))
 
     def relay_lost(self, relay: str) -> None:
         """Tell a relay no more."""
         self._relays.pop(relay, None)
 
-    def answered(self, relay: str, answer: LastAsked) -> None:
+    def answered(self, relay: str, answer: TickFromRelay) -> None:
         """Take a relay's answer. One that has seen no tick may have just restarted, and so knows nothing."""
-        if answer.tick:
-            self._answered.add(relay.partition("/")[0])
-        self.last = max(self.last, answer.tick)
+        self._reached.add(replica := relay.partition("/")[0])
+        if isinstance(answer, Reserved):
+            self._reserved.update([replica] * (answer.tick == self._wanted))
+        elif answer.tick:
+            self._answered.add(replica)
+            if answer.tick != self._wanted:  # which we may have told it of ourselves
+                self.last = max(self.last, answer.tick)
 
     def is_known(self, clock: TickClock) -> bool:
         """Whether `last` covers this tick. No earlier owner can ask about one that began after its lease."""
         return len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
 
-    def asking(self, tick: int) -> None:
-        """Tell every relay."""
-        self.last = tick
-        self._outbox += [(relay, Asking(tick)) for relay in self._relays]
+    def reserve(self, tick: int) -> bool:
+        """Ask every relay for this tick, once. Returns whether a majority of the replicas have given it.
+
+        An owner that has never reached so many, as behind a firewall, needs all that it has reached.
+        """
+        if tick != self._wanted:
+            self._wanted, self._reserved = tick, set()
+            self._outbox += [(relay, Asking(tick)) for relay in self._relays]
+        return len(self._reserved) >= min(self._majority, len(self._reached))
 
     def outbox(self) -> list[tuple[str, ToRelay]]:
         """Each message to send since the last call, with its relay."""

@@ -47,7 +47,7 @@ class ReportWait:
     """Says when to close a tick: soon after most farms have reported, and REPORT_WAIT_S at the latest."""
 
     def __init__(self) -> None:
-        self.due_s, self._is_open = math.inf, False
+        self.due_s, self._is_open, self.is_held = math.inf, False, False
         self._awaited: set[str] = set()
         self._few = 0.0
         self._until_s = self._brief_until_s = math.inf  # the end of the wait; and of that for the last few
@@ -57,7 +57,7 @@ class ReportWait:
 
     def begin(self, until_s: float, awaited: set[str]) -> None:
         """Wait for these farms' reports of a new tick."""
-        self.due_s, self._until_s, self._is_open = until_s, until_s, True
+        self.due_s, self._until_s, self._is_open, self.is_held = until_s, until_s, True, False
         self._awaited, self._few = awaited, LAST_FEW * len(awaited)
         self._brief_until_s, self._were_slow, self._slow = math.inf, self._slow, set()
 
@@ -86,6 +86,15 @@ class ReportWait:
         if self._is_open and self.due_s == math.inf:
             self.due_s = now_s
 
+    def hold(self) -> None:
+        """The tick is ready to close, but waits for the relays."""
+        self.due_s, self.is_held = math.inf, True
+
+    def resume(self, now_s: float) -> None:
+        """Try once more to close a tick that is held."""
+        if self.is_held:
+            self.due_s, self.is_held = now_s, False
+
     def end(self) -> None:
         """Wait no more in this tick."""
-        self.due_s, self._is_open = math.inf, False
+        self.due_s, self._is_open, self.is_held = math.inf, False, False

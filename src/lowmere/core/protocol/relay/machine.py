@@ -43,7 +43,7 @@ class RelayMachine:
         """Take the owner's message. One that is repeated or overtaken changes nothing."""
         match message:
             case Resume() | Asking():
-                self._answers += filter(None, [self._asked.from_owner(message)])
+                self._answers.append(self._asked.from_owner(message))
             case HoldShares(feeder_id, check) if (check.round, check.attempt) > self._attempt():
                 keepers = sum(map(len, check.keepers))
                 self._check = check, MaskedSum(sum_context(feeder_id, check), keepers)

@@ -3,7 +3,7 @@
     each check     HoldShares   ->  HeldShares      all of each farm's answer, but for its masked words
                    AddShares    ->  PartialSum      once with the challenge; again if any farm is left out
     each owner     Resume       ->  LastAsked
-    each tick      Asking
+    each tick      Asking       ->  Reserved        or LastAsked, if another owner came first
 
 The owner takes each share of a check from the first relay that tells of it, and asks only that relay about
 it. So none counts twice. A relay never replaces a share, and none moves to another, so none changes after a
@@ -71,9 +71,16 @@ class Asking(Message, frozen=True):
     tick: Tick
 
 
+class Reserved(Message, frozen=True):
+    """A relay's answer to the first `Asking` about a tick. It gives no other owner one."""
+
+    tick: Tick
+
+
 RoundToRelay = HoldShares | AddShares
 TickToRelay = Resume | Asking
 ToRelay = RoundToRelay | TickToRelay | PolledToRelay
 RoundFromRelay = HeldShares | PartialSum
-LiveFromRelay = LastAsked | PolledFromRelay
+TickFromRelay = LastAsked | Reserved
+LiveFromRelay = TickFromRelay | PolledFromRelay
 FromRelay = RoundFromRelay | LiveFromRelay

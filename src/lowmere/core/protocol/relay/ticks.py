@@ -2,9 +2,10 @@
 
 A keeper answers each tick once, but one member's answer opens its group. So two owners that asked different
 members about one tick could subtract their sums, and read a farm that only one of them counted (P5).
+Each relay reserves a tick for only one owner, and an owner needs that of a majority.
 """
 
-from lowmere.core.protocol.relay.messages import Asking, LastAsked, TickToRelay
+from lowmere.core.protocol.relay.messages import Asking, LastAsked, Reserved, TickFromRelay, TickToRelay
 
 
 class AskedTick:
@@ -13,9 +14,9 @@ class AskedTick:
     def __init__(self) -> None:
         self._tick = 0
 
-    def from_owner(self, message: TickToRelay) -> LastAsked | None:
-        """Take an owner's message, and return the answer if it has one."""
-        if isinstance(message, Asking):
-            self._tick = max(self._tick, message.tick)
-            return None
+    def from_owner(self, message: TickToRelay) -> TickFromRelay:
+        """Answer an owner's message."""
+        if isinstance(message, Asking) and message.tick > self._tick:
+            self._tick = message.tick
+            return Reserved(self._tick)
         return LastAsked(self._tick)

@@ -1,0 +1,21 @@
+# Relays reserve each tick for one owner
+
+Date: 2027-01-10. Area: live sum. Test: `tests/secagg/test_live_takeover.py`, `tests/schedules/whole/test_two_owners.py`.
+
+**Problem.** An owner told every relay of a tick, and sent its entry without waiting. Cut off at that moment, it reached only its own relay, which has one keeper of each group.
+That opens a sum. Its successor heard of no such tick, and asked the other six. The two sums showed any farm that only one of them counted (P5).
+
+| option | price |
+|---|---|
+| A new owner never asks about the tick that is running | A takeover of over 7 s, just before a tick, leaves 30 s between signals, so grants lapse. Calculated |
+| Ask only after a fresh read of the fence | Up to a second more in every tick, and it misses an owner that is cut off from relays alone |
+| **Each relay reserves a tick for the first owner that asks, and an owner needs a majority of the replicas** | One round trip between replicas in each tick, and one small answer from each relay |
+
+An owner that has never had an answer from a majority needs all the replicas that have answered. So a co-op whose firewall keeps workers from other replicas' relays still has sums.
+There the successor hears from no majority either, and waits for a tick that began after the last owner's lease.
+
+That wait used to be only for an inherited epoch. A new owner that dealt afresh could use its predecessor's last tick before any relay had answered (live schedule 282). It now waits too.
+
+An owner that has reached a majority of the relays and then loses them opens no sum until it has them back or is replaced. That takes faults on most replicas, or a cut that deposes it.
+
+**A test that changed.** `test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent` has links that take 2 s each way. So it runs 4 s longer, for the same two sums.
