@@ -26,12 +26,14 @@ from msgspec import to_builtins
 from msgspec.structs import asdict
 
 from lowmere.client.connection import Connection, Connector, dialler
+from lowmere.client.ticks import Heard, TickClient
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.export import share_of
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.live_sum import messages as live
 from lowmere.core.protocol.live_sum.keeping import entry_in
 from lowmere.core.protocol.outcome import Outcome, policy_sha256
@@ -76,6 +78,23 @@ class Site:
             self._app = FarmApp(config, lambda _: self, WallClock())
         self._app.round_client.machine.live.kw_hook = self._told_kw
         self._sections: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by epoch, then stock
+        self._tap_datagrams(self._app.round_client.ticks)
+
+    def _tap_datagrams(self, ticks: TickClient) -> None:
+        record, hear = ticks.record, ticks.hear
+        assert record
+
+        async def tapped_record(address: str, message: live.TickFromFarm) -> None:
+            self._overhear("datagram", message)
+            await record(address, message)
+
+        def tapped_hear(message: Heard) -> live.TickFromFarm | None:
+            if isinstance(message, messages.Signal) and (self._folder / "deaf").exists():
+                return None
+            self._overhear("datagram", message)
+            return hear(message)
+
+        ticks.record, ticks.hear = tapped_record, tapped_hear
 
     def _told_kw(self, _: object, kw: float) -> float:
         return -self._site.battery.kw if (self._folder / "lying").exists() else kw
@@ -137,7 +156,7 @@ class Site:
         async def tapped(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as wire:
                 note = partial(self._overhear, f"{os.getpid()}/{next(self._links)}")
-                yield watched(Connection(wire.send, partial(self._audible, wire)), note, note)
+                yield watched(wire._replace(receive=partial(self._audible, wire)), note, note)
 
         return tapped
 
@@ -148,6 +167,8 @@ class Site:
         return message
 
     def _overhear(self, link: str, message: messages.FromFarm | messages.ToFarm) -> None:
+        if isinstance(message, Sealed):  # Its contents are overheard as they are sealed or opened.
+            return
         data = encode(message)
         plain = {
             name: value for name, value in asdict(message).items() if isinstance(value, int | float | str)
