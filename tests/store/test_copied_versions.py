@@ -140,11 +140,13 @@ async def test_a_refusal_that_farms_may_hold_is_not_run_again_after_a_rollback(t
     assert KEYS.evidence(1) in image.items
 
 
-async def test_a_refusal_is_not_listed_as_ended_while_no_copy_holds_it(monkeypatch, store):
+@pytest.mark.parametrize("has_a_vote", [False, True])
+async def test_a_refusal_is_not_listed_as_ended_while_no_copy_holds_it(monkeypatch, store, has_a_vote):
     monkeypatch.setattr(signing, "COPY_S", 0.01)
     monkeypatch.setattr(rounds, "VOTE_S", 0)
     store.write(replace(store.outcome(1, version=0), policy=STARTING_POLICY))
-    await store.new_signers("a")[0]._look()
+    if has_a_vote:
+        await store.new_signers("a")[0]._look()
     call = RequestContext("me", store, SimpleNamespace(cluster_key=A.cluster_key.hex()), store.clock, None)
     assert await rounds.list_rounds(call, "feeder") == []
     assert [each.outcome for each in await rounds.list_rounds(call, "feeder", waiting=True)] == ["waiting"]

@@ -173,7 +173,7 @@ async def _ended_rounds(
 def _ending(evidence: Evidence, after: Evidence | None, mark: bytes | None, last: StoredHead) -> Ending:
     is_last = evidence.round == last.outcome.round
     if not evidence.version:
-        return "waiting" if is_last and last.awaits_copies else "refused"
+        return "waiting" if is_last and not (last.is_signed or last.is_given_up) else "refused"
     if mark == SIGNATURES_LOST and not (is_last and (last.is_signed or last.is_waiting)):
         return "unknown"
     if is_last:
