@@ -56,3 +56,9 @@ The profile is flat. No function has over 7% of a relay's or a worker's samples,
 - A replica fetched each missing segment of history over a new TLS connection. It now keeps one.
 
 Not tried: beginning a worker's ticks at whole seconds, so that feeders share batches. With 15 relays, a feeder's tick is about 44 messages on links, and that would leave about 16.
+
+## 100,000 farms again
+
+One run at 5ac456e8, on 32 idle cores, with no history. Until the round, the load was 0.1 s late, all farms were steered, and 1,000 feeders needed 1,001 deals. A farm's tick cost 551 µs and 356 B.
+Then the round and the pause filled the machine: farms took 19 cores and replicas 13, and sessions' messages queued for 30 to 47 s in the load. Every grant lapsed, no feeder published, and 3,526 more deals followed in 320 s.
+The load's lateness began it, and the owners' deals kept it going. All 408 feeders were taken over within 20 s, and none of 19,172 sums was wrong.
