@@ -62,3 +62,11 @@ Not tried: beginning a worker's ticks at whole seconds, so that feeders share ba
 One run at 5ac456e8, on 32 idle cores, with no history. Until the round, the load was 0.1 s late, all farms were steered, and 1,000 feeders needed 1,001 deals. A farm's tick cost 551 µs and 356 B.
 Then the round and the pause filled the machine: farms took 19 cores and replicas 13, and sessions' messages queued for 30 to 47 s in the load. Every grant lapsed, no feeder published, and 3,526 more deals followed in 320 s.
 The load's lateness began it, and the owners' deals kept it going. All 408 feeders were taken over within 20 s, and none of 19,172 sums was wrong.
+
+## 30,000 farms: the load is not to blame
+
+Two runs at 5ac456e8, on 300 feeders and 32 idle cores. The load kept up, and no grant lapsed before the pause. In it, all did, with a gap's p95 of 89 and 82 s. 7c100eed had lapsed 76%, with 38 s, under the earlier load.
+The surviving relays stayed saturated for over a minute. So the sections above blame the load too much: the product fails here by itself.
+
+The guess is that redials multiply, and that datagrams wait behind their handshakes, since UDP shares a relay's event loop. That was not confirmed, and the changes to a tick's recipients above were not ruled out.
+The next step is to count each farm's handshakes after the pause.
