@@ -57,7 +57,7 @@ Of those 24 MB, reports are 10 and tags are 6. Most of the rest is the fifth dea
 **The last release's sum** shares the deals, keepers and stocks' checks, and has the rest in `live_sum/polled/`. The kind that is wanted is dealt beside the other. Stopping one before
 dealing the other would be simpler, but a deal can take longer than a grant lasts.
 
-**Tests that changed.** The live sum's tests now run on the carried kind, and `test_polled_sum.py` keeps the polled kind's. Three differ in more than names:
+**Tests that changed.** The live sum's tests now run on the carried kind, and `test_polled_sum.py` keeps the polled kind's, among them all six of `test_live_relays.py`, under their old names. Three differ in more than names:
 
 - A farm that reconnects reports at once, so one on a slow line is 1 tick old where it was 2.
 - New ranges are given in mid-tick, since the tags take one more message.
