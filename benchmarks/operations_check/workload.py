@@ -20,12 +20,12 @@ from msgspec.structs import replace
 from benchmarks.driver.coop import ENGINEER
 from benchmarks.operations_check.deployment import BATTERY, SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
-from lowmere.cli.revoked_keys import known_replicas
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.joining import Token
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.joining import join
+from lowmere.operator.revoked_keys import known_replicas
 from lowmere.provision.operator import Inviter
 from lowmere.runtime.clock import INTERVAL_S
 from tests.operations_check.farm_claims import PROMPT_S

@@ -7,9 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lowmere.cli import remote
 from lowmere.errors import Unavailable
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.operator import connection
 from lowmere.provision.operator import write_operator
 
 DONE, NO_QUORUM = (200, 1), (503, {"error": "no quorum"})
@@ -47,10 +47,10 @@ def stand_in(folder, answer):
 @pytest.mark.parametrize("method", ["GET", "POST"])
 @pytest.mark.parametrize("first", ["times out", "has no quorum"])
 async def test_a_command_outlasts_a_stall(tmp_path, monkeypatch, method, first):
-    asked, connect = [], remote._connect
+    asked, connect = [], connection._connect
 
     def stall(*arguments):
-        monkeypatch.setattr(remote, "_connect", connect)
+        monkeypatch.setattr(connection, "_connect", connect)
         raise TimeoutError
 
     def answer(request):
@@ -58,9 +58,9 @@ async def test_a_command_outlasts_a_stall(tmp_path, monkeypatch, method, first):
         return NO_QUORUM if first == "has no quorum" and len(asked) == 1 else DONE
 
     if first == "times out":
-        monkeypatch.setattr(remote, "_connect", stall)
+        monkeypatch.setattr(connection, "_connect", stall)
     with stand_in(tmp_path, answer) as config:
-        assert remote.ask(config, method, "/api/v1/to-share", into=int) == DONE[1]
+        assert connection.ask(config, method, "/api/v1/to-share", into=int) == DONE[1]
     assert asked.count("POST") == (method == "POST")
 
 
@@ -71,5 +71,5 @@ def test_a_change_that_may_have_been_made_is_not_sent_again(tmp_path):
         return DONE if request.command == "GET" else sent.append(request.path) or NO_QUORUM
 
     with stand_in(tmp_path, answer) as config, pytest.raises(Unavailable, match="may or may not"):
-        remote.ask(config, "POST", "/api/v1/to-share", into=dict)
+        connection.ask(config, "POST", "/api/v1/to-share", into=dict)
     assert len(sent) == 1

@@ -10,10 +10,11 @@ import pytest
 
 from lowmere.cli.backup import backup
 from lowmere.cli.farms import invite
-from lowmere.cli.remote import ApiClient, _first_answer
+from lowmere.cli.remote import ApiClient
 from lowmere.core.protocol.codec import NewerFormat
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.processes import LOWMERE
+from lowmere.operator.connection import _first_answer
 from lowmere.store import layout
 from lowmere.store.backup import MAGIC, Backup, pack, read_file, unpack
 from tests.hostile.api import serving
@@ -40,7 +41,7 @@ def test_a_backup_never_replaces_what_is_no_regular_file(tmp_path):
 
 
 async def test_tokens_that_were_stored_are_kept_when_a_later_feeder_fails(scene, tmp_path, monkeypatch):
-    monkeypatch.setattr("lowmere.cli.remote.PATIENCE_S", 0)
+    monkeypatch.setattr("lowmere.operator.connection.PATIENCE_S", 0)
     monkeypatch.setattr("lowmere.cli.farms.BATCH_FARMS", 1)  # so that each feeder is a change of its own
     scene.keys.save(tmp_path / "keys")
     await scene.must("POST feeders", {"feeder_id": "south", "cap_kw": 100})

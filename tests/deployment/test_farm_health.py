@@ -9,9 +9,9 @@ from importlib.metadata import version
 import msgspec
 import pytest
 
-from lowmere.cli.remote import ask
 from lowmere.core.protocol.messages import HealthReport
 from lowmere.farm.going_live import record_pass
+from lowmere.operator.connection import ask
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.devices.mqtt import Broker, MqttFarm

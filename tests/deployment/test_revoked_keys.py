@@ -10,8 +10,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from msgspec.structs import replace
 
-from lowmere.cli.remote import ask
-from lowmere.cli.revoked_keys import known_replicas
 from lowmere.client.joining import apply_to
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.joining import METER_JOIN_PATH, KnownReplicas, MeterToken
@@ -19,6 +17,8 @@ from lowmere.core.protocol.replica_list import sign_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.errors import Unavailable
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.operator.connection import ask
+from lowmere.operator.revoked_keys import known_replicas
 from lowmere.provision.folders import Server, write_coop
 from lowmere.provision.operator import read_operator_config, trusted_der
 from lowmere.provision.replicas import CoopFolder

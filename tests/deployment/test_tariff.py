@@ -4,10 +4,11 @@ import time
 
 import pytest
 
-from lowmere.cli.remote import ApiClient, ask
+from lowmere.cli.remote import ApiClient
 from lowmere.cli.tariff import load
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
+from lowmere.operator.connection import ask
 from lowmere.runtime.clock import INTERVAL_S
 
 NOW = int(time.time() // 3600) * 3600 // int(INTERVAL_S)

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
 from lowmere.core.protocol.messages import Hello, NewRoundInputs, OwnerChanged, Rejected, TryAnother, Welcome
 from lowmere.errors import UserError
@@ -14,6 +13,7 @@ from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.operator.connection import ask
 from lowmere.replica.config import read_replica_config
 from lowmere.runtime.clock import WallClock
 from tests.deployment.coop import CommandLine, until

@@ -9,7 +9,6 @@ import pytest
 from msgspec import convert
 from msgspec.structs import replace
 
-from lowmere.cli.remote import ask
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
@@ -24,6 +23,7 @@ from lowmere.errors import Denied
 from lowmere.farm.config import read_farm_config
 from lowmere.learning.update import INITIAL_PARAMETERS
 from lowmere.meter import joining
+from lowmere.operator.connection import ask
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.runtime.pki.authority import fingerprint, load_key
 from lowmere.store import layout

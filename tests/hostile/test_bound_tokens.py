@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
-from lowmere.cli.remote import ask
 from lowmere.core.protocol.codec import encode
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import UserError
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.operator.connection import ask
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.replica.api.login import SESSIONS
 from lowmere.replica.config import ReplicaConfig, read_replica_config

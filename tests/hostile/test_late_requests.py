@@ -8,10 +8,10 @@ from functools import partial
 
 import pytest
 
-from lowmere.cli import remote
 from lowmere.core.grid.time import time_at
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
+from lowmere.operator import connection
 from lowmere.replica.api import turns
 from lowmere.replica.ownership.heartbeat import Heartbeat, check_clock
 from lowmere.replica.ownership.placement import WorkerId
@@ -97,7 +97,7 @@ async def test_a_request_that_was_given_up_undoes_nothing_wherever_it_was_paused
                 break
             if how == "hangs up":
                 scene.writer.transport.abort()
-            boot_s[0] += remote.WHOLE_STORE_S * (how == "is waited out")
+            boot_s[0] += connection.WHOLE_STORE_S * (how == "is waited out")
             await scene.must("POST feeders/feeder/caps", {"cap_kw": 500})
             await scene.must("POST to-share")
             notice = scene.store.revision_of(layout.NOTICE)
@@ -109,7 +109,9 @@ async def test_a_command_that_is_overtaken_while_it_still_waits_is_made(scene):
     done = []
 
     async def command():
-        done.append(await asyncio.to_thread(remote.ask, scene.operator, "POST", "/api/v1/pause", into=dict))
+        done.append(
+            await asyncio.to_thread(connection.ask, scene.operator, "POST", "/api/v1/pause", into=dict)
+        )
 
     for moment in itertools.count():
         async with paused_at(scene, moment, command) as is_held:
@@ -130,12 +132,12 @@ def keep_rewriting(scene, key: str) -> None:
 
 
 async def give_order(scene, order: str) -> None:
-    await asyncio.to_thread(remote.ask, scene.operator, "POST", f"/api/v1/{order}", into=dict)
+    await asyncio.to_thread(connection.ask, scene.operator, "POST", f"/api/v1/{order}", into=dict)
 
 
 async def test_an_order_is_made_once_while_logins_keep_changing(scene, monkeypatch):
-    monkeypatch.setattr(remote, "PATIENCE_S", 0)
-    monkeypatch.setattr(remote, "MOST_OVERTAKEN", 1)
+    monkeypatch.setattr(connection, "PATIENCE_S", 0)
+    monkeypatch.setattr(connection, "MOST_OVERTAKEN", 1)
     keep_rewriting(scene, layout.OPERATORS)
     rewrite, collisions = scene.own.before, [3]
 
@@ -154,8 +156,8 @@ async def test_an_order_is_made_once_while_logins_keep_changing(scene, monkeypat
 @pytest.fixture
 async def contested(scene, monkeypatch):
     """The feeder's orders are never left alone."""
-    monkeypatch.setattr(remote, "PATIENCE_S", 0)
-    monkeypatch.setattr(remote, "MOST_OVERTAKEN", 3)
+    monkeypatch.setattr(connection, "PATIENCE_S", 0)
+    monkeypatch.setattr(connection, "MOST_OVERTAKEN", 3)
     await scene.must("POST pause")
     keep_rewriting(scene, layout.FeederKeys("feeder").orders)
     return scene
@@ -174,10 +176,10 @@ async def test_an_order_is_made_while_other_orders_never_stop(contested):
 
 async def test_a_resume_is_made_while_other_orders_never_stop(scene, monkeypatch):
     """Whenever the command has read the revision, a program's `pause` gets as far as it can first."""
-    monkeypatch.setattr(remote, "PATIENCE_S", 0)
-    monkeypatch.setattr(remote, "MOST_OVERTAKEN", 3)
+    monkeypatch.setattr(connection, "PATIENCE_S", 0)
+    monkeypatch.setattr(connection, "MOST_OVERTAKEN", 3)
     monkeypatch.setattr(turns, "TURN_S", 600)
-    loop, exchange, pauses, looks = asyncio.get_running_loop(), remote._exchange, [], []
+    loop, exchange, pauses, looks = asyncio.get_running_loop(), connection._exchange, [], []
 
     async def note(operations):
         looks.extend(each for each in operations if each == Get(layout.TURN))
@@ -193,7 +195,7 @@ async def test_a_resume_is_made_while_other_orders_never_stop(scene, monkeypatch
         return exchange(*request)
 
     scene.own.before = note
-    monkeypatch.setattr(remote, "_exchange", overtaken)
+    monkeypatch.setattr(connection, "_exchange", overtaken)
     await give_order(scene, "resume")
     await asyncio.gather(*pauses)
     assert [each.split()[0] for each in (await scene.changes())[:3]] == ["paused", "resumed", "paused"]
@@ -243,7 +245,7 @@ async def test_an_interrupted_restore_is_not_reported_as_a_refusal(scene):
 
     scene.own.before = fail_once_it_has_begun
     with pytest.raises(Unavailable, match="interrupted"):
-        await asyncio.to_thread(remote.ask, scene.operator, "POST", "/api/v1/restore", backup, into=dict)
+        await asyncio.to_thread(connection.ask, scene.operator, "POST", "/api/v1/restore", backup, into=dict)
 
 
 async def test_a_farm_that_moves_while_the_rosters_are_read_is_listed_once(scene):

@@ -11,10 +11,10 @@ import aiohttp
 import psutil
 import pytest
 
-from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
 from lowmere.core.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.operator.connection import ask
 from lowmere.provision.operator import read_operator_config
 from lowmere.replica.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
 from lowmere.replica.config import read_replica_config

@@ -5,8 +5,8 @@ import math
 
 import pytest
 
-from lowmere.cli import remote
 from lowmere.errors import UserError
+from lowmere.operator import connection
 from tests.hostile import test_late_requests
 
 scene = test_late_requests.scene
@@ -23,4 +23,4 @@ async def test_a_figure_that_is_not_finite_does_not_lift_the_export_cap(scene, k
     await scene.must("POST feeders/feeder/export-cap", {"export_cap_kw": 300})
     request = "POST", "/api/v1/feeders/feeder/export-cap", {"export_cap_kw": kw}
     with pytest.raises(UserError, match="expected a finite number"):
-        await asyncio.to_thread(remote.ask, scene.operator, *request, into=dict)
+        await asyncio.to_thread(connection.ask, scene.operator, *request, into=dict)

@@ -117,7 +117,7 @@ async def test_a_replica_whose_own_store_is_out_goes_by_the_logins_of_the_others
 
 
 async def test_with_no_quorum_no_token_is_judged_and_commands_still_tell_of_the_replicas(scene, monkeypatch):
-    monkeypatch.setattr("lowmere.cli.remote.PATIENCE_S", 0)
+    monkeypatch.setattr("lowmere.operator.connection.PATIENCE_S", 0)
     scene.own.is_out = scene.others.is_out = True
     for token in scene.token, "unknown":
         code, answer = await scene.ask("GET status", token=token)

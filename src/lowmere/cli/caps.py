@@ -7,8 +7,9 @@ from typing import Annotated, Any
 import typer
 
 from lowmere.cli.inputs import FeederId, Insist, Timezone, conclude
-from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.cli.remote import ApiClient
 from lowmere.errors import UserError
+from lowmere.operator.connection import feeder_path, segment
 
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 

@@ -11,9 +11,10 @@ from typing import Annotated, Any
 import typer
 
 from lowmere.cli.inputs import Insist
-from lowmere.cli.remote import UNCHANGED, ApiClient, feeder_path, segment
+from lowmere.cli.remote import ApiClient
 from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.errors import Unavailable, UserError
+from lowmere.operator.connection import UNCHANGED, feeder_path, segment
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.writing import as_text_cell
 
@@ -207,8 +208,8 @@ def _invite(
     api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]], sizes: Mapping[str, int]
 ) -> Iterator[dict[str, str]]:
     """The tokens of a few feeders at a time, once the cluster knows them. `sizes` count all their farms."""
-    from lowmere.cli.revoked_keys import known_replicas
     from lowmere.lab.run.pool import process_pool
+    from lowmere.operator.revoked_keys import known_replicas
     from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
 
     operator, by_feeder = read_operator_config(api.config), dict[str, list[str]]()

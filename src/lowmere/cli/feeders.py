@@ -8,9 +8,10 @@ import typer
 
 from lowmere.cli.inputs import FeederId, Insist
 from lowmere.cli.operators import bound_tokens
-from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.cli.remote import ApiClient
 from lowmere.core.grid.site import Guard
 from lowmere.errors import UserError
+from lowmere.operator.connection import feeder_path, segment
 
 feeders = typer.Typer(
     name="feeders", help="Feeders: their permanent caps, cap checks and live loops.", no_args_is_help=True
@@ -205,8 +206,8 @@ def add_meter(
     branch: Annotated[str, typer.Option(help="The branch that it measures, if not the whole feeder.")] = "",
 ) -> None:
     """Print a token for `lowmere meter join`. Once a feeder has two meters, they steer it."""
-    from lowmere.cli.revoked_keys import known_replicas
     from lowmere.core.protocol.joining import MeterToken
+    from lowmere.operator.revoked_keys import known_replicas
     from lowmere.provision.operator import read_operator_config, trusted_der
 
     path = f"{feeder_path(feeder)}/meters"

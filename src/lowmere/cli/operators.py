@@ -5,8 +5,9 @@ from typing import Annotated
 
 import typer
 
-from lowmere.cli.remote import ApiClient, segment
+from lowmere.cli.remote import ApiClient
 from lowmere.errors import UserError
+from lowmere.operator.connection import segment
 
 MOST_PIPED = 4096  # characters; far more than a token has
 
@@ -61,7 +62,7 @@ def tokens(
 
 def bound_tokens(api: ApiClient, token: str) -> dict[str, str]:
     """The token's bound form for each replica in the list that is in force, by name."""
-    from lowmere.cli.revoked_keys import kept_list
+    from lowmere.operator.revoked_keys import kept_list
     from lowmere.provision.operator import read_operator_config
     from lowmere.runtime.pki.replica_list_cache import HEADER
     from lowmere.runtime.pki.tokens import TOKEN_BYTES, bind, can_be_bound

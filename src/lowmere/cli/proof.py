@@ -9,8 +9,9 @@ from urllib.parse import urlencode
 import typer
 
 from lowmere.cli.inputs import FeederId
-from lowmere.cli.remote import ApiClient, Json, feeder_path, segment, show
+from lowmere.cli.remote import ApiClient, Json, show
 from lowmere.errors import Unavailable, UserError
+from lowmere.operator.connection import feeder_path, segment
 
 if TYPE_CHECKING:
     from lowmere.core.protocol.proof import ProofSignatures, SignedProof
@@ -27,10 +28,10 @@ def proof(
     timezone: Annotated[str, typer.Option(help="The time zone of the month, if not the co-op's.")] = "",
 ) -> None:
     """Write each quarter-hour's draw and cap as CSV, and the replicas' signatures beside it."""
-    from lowmere.cli.revoked_keys import cluster_key_of, kept_list, private_cluster_key
     from lowmere.core.protocol.codec import Malformed, encode_json
     from lowmere.core.protocol.proof import ProofSignatures, countersign
     from lowmere.core.protocol.replica_list import verify_list
+    from lowmere.operator.revoked_keys import cluster_key_of, kept_list, private_cluster_key
     from lowmere.provision.operator import read_operator_config
     from lowmere.runtime.files import write_atomically, writing
 

@@ -1,68 +1,41 @@
-"""How commands reach the operator's API, and print what it says."""
+"""What the commands that ask the operator's API share: their options, and how they print."""
 
 import contextlib
 import fcntl
 import functools
-import http.client
 import inspect
-import math
-import ssl
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated, Any, BinaryIO, TypeVar
-from urllib.parse import quote, urlsplit
+from typing import Annotated, Any
 
 import msgspec
 import typer
 
-from lowmere.errors import Denied, Unavailable, UserError
-
-T = TypeVar("T")
+from lowmere.operator.connection import Connection
 
 OperatorToml = Annotated[
     Path, typer.Option("--config", envvar="LOWMERE_OPERATOR", help="Your operator.toml.", dir_okay=False)
 ]
 ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_okay=False)]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
-UNCHANGED = ", and nothing was changed"
-IN_DOUBT = "the change may or may not have been made; see `lowmere changes`"
-LATER_FORMAT = "written in format "  # how a replica tells of a record that it is too old to read
-CONNECT_S = 3.0
-PATIENCE_S = 15.0  # for a store that stalls, as on a slow disk or in an election
-AGAIN_S = 0.25
-MOST_OVERTAKEN = 100  # times that a change is sent to one replica, while others keep coming first
-NOT_FINAL = HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST
-ANSWER_S = 40.0  # A replica that has lost power closes nothing.
-WHOLE_STORE_S = 600.0  # for a backup or a restore
-
-
-class NoQuorum(Unavailable):
-    """No replica could answer, but one of them told of the outage: see `Outage` in the API."""
-
-    def __init__(self, message: str, outage: Any) -> None:
-        super().__init__(message)
-        self.outage = outage
-
-
-class _Failure(msgspec.Struct):
-    error: str
-    is_unchanged: bool = False
-    outage: Any = None
 
 
 @dataclass(frozen=True)
 class ApiClient:
-    """The operator's API, as one command uses it. Paths start after `/api/v1/`."""
+    """The operator's API, as one command uses it."""
 
     config: Path = Path("operator.toml")
     json: bool = False
 
+    @property
+    def connection(self) -> Connection:
+        """One whose side remarks go to stderr."""
+        return Connection(self.config, functools.partial(typer.echo, err=True))
+
     def ask(self, method: str, path: str, body: object = None, into: Any = Any, **choice: Any) -> Any:
-        """The decoded answer. `choice` is any of the options of the function `ask`."""
-        return ask(self.config, method, f"/api/v1/{path}", body, into=into, **choice)
+        """See `Connection.ask`."""
+        return self.connection.ask(method, path, body, into, **choice)
 
     def show(self, result: Any, text: str) -> None:
         """Prints the result as JSON if that was asked for, and else the text."""
@@ -70,8 +43,8 @@ class ApiClient:
 
     def change(self, method: str, path: str, body: object = None, insist: bool = False) -> None:
         """Makes a change, and prints the sentence that the API answers with."""
-        done = self.ask(method, f"{path}?insist=true" if insist else path, body)
-        self.show(done, done["message"])
+        message = self.connection.change(method, path, body, insist)
+        self.show({"message": message}, message)
 
 
 def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -114,201 +87,6 @@ def one_at_a_time(command: Callable[..., None]) -> Callable[..., None]:
     return run
 
 
-def ask(
-    config: Path,
-    method: str,
-    path: str,
-    body: object = None,
-    *,
-    into: type[T],
-    shun: str = "",
-    only: str = "",
-    is_patient: bool = True,
-    save_to: BinaryIO | None = None,
-) -> T:
-    """The answer of the first replica that can give one. Raises UserError, Denied or Unavailable.
-
-    `into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
-    With `save_to`, a GET's answer is written there instead.
-    Unless `is_patient`, each replica is asked only once.
-
-    The replica called `shun` is not asked. Nor is one whose keys were revoked.
-    With `only`, no other address is.
-    """
-    from lowmere.cli.revoked_keys import RevocationCheck, replicas_certificate
-    from lowmere.provision.operator import read_operator_config
-    from lowmere.runtime.pki.authority import fingerprint
-    from lowmere.runtime.pki.tls import trusting
-    from lowmere.runtime.pki.tokens import bind, can_be_bound
-
-    operator = read_operator_config(config)
-    try:
-        tls = trusting(operator.trusted)
-    except OSError as error:
-        raise UserError(f"{config}: `trusted`: {error}") from None
-    for name, value in body.items() if isinstance(body, dict) else ():
-        if isinstance(value, float) and not math.isfinite(value):  # JSON would make it "left out".
-            raise UserError(f"`{name}`: found {value}; expected a finite number")
-    data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
-    revocations = RevocationCheck(config, operator, lambda url: _connect(url, tls))
-
-    def ask_one(url: str) -> tuple[int, bytes]:
-        with contextlib.closing(_connect(url, tls)) as connection:
-            if shun and _name_of(connection) == shun:
-                raise ConnectionError(f"that is {shun} itself")
-            token = operator.token
-            if certificate := replicas_certificate(connection):
-                bound = bind(token, fingerprint(certificate.public_key()))
-                if not revocations.is_current(certificate):
-                    return _ask_of_outage(connection, bound)
-                token = bound if can_be_bound(token) else token
-            headers = _headers(token)
-            if method == "GET":
-                return _exchange(connection, method, path, data, headers, save_to)
-            return _change(connection, method, path, data, headers)
-
-    answer = _first_answer([only] if only else operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
-    return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]
-
-
-def _first_answer(
-    urls: Sequence[str], ask_one: Callable[[str], tuple[int, bytes]], patience_s: float
-) -> bytes:
-    """Asks each replica in turn, and goes round again while one of them may only be held up."""
-    until_s = time.monotonic() + patience_s
-    while True:
-        failures, may_pass, outage = [], False, None
-        for url in urls:
-            try:
-                status, answer = ask_one(url)
-            except (OSError, http.client.HTTPException) as error:
-                failures.append(f"{url}: {error}")
-                may_pass |= isinstance(error, TimeoutError)
-                continue
-            if status == HTTPStatus.OK:
-                return answer
-            is_outdated = _failure(answer).error.startswith(LATER_FORMAT)  # An upgraded one can answer.
-            if status < 500 and status not in NOT_FINAL and not is_outdated:
-                raise (Denied if status in (401, 403) else UserError)(_failure(answer).error)
-            failures.append(f"{url}: {_failure(answer).error}")
-            outage = outage or _failure(answer).outage
-            may_pass |= status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.PRECONDITION_FAILED)
-        if not may_pass or time.monotonic() >= until_s:
-            message = "\n  ".join([f"no replica could answer{UNCHANGED}.", *failures])
-            raise NoQuorum(message, outage) if outage else Unavailable(message)
-        time.sleep(AGAIN_S)
-
-
-def segment(name: str) -> str:
-    """A name as part of a path."""
-    return quote(name, safe="")
-
-
-def feeder_path(feeder: str) -> str:
-    """The API's path to one feeder."""
-    return f"feeders/{segment(feeder)}"
-
-
 def show(result: Any, json: bool, text: str) -> None:
     """Prints the result as JSON if `json` is set, and else the text."""
     typer.echo(msgspec.json.encode(result) if json else text)
-
-
-def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
-    scheme, address, *_ = urlsplit(url)
-    if scheme == "http":
-        return http.client.HTTPConnection(address, timeout=CONNECT_S)
-    return http.client.HTTPSConnection(address, timeout=CONNECT_S, context=tls)
-
-
-def _name_of(connection: http.client.HTTPConnection) -> str:
-    from lowmere.runtime.pki.tls import common_name
-
-    connection.connect()
-    certificate = connection.sock.getpeercert() if isinstance(connection.sock, ssl.SSLSocket) else None
-    return common_name(certificate) if certificate else ""
-
-
-def _headers(token: str) -> dict[str, str]:
-    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-
-
-def _ask_of_outage(connection: http.client.HTTPConnection, bound_token: str) -> tuple[int, bytes]:
-    """Its word that it has no quorum, which is all that is believed of a replica that may be revoked."""
-    status, answer = _exchange(connection, "GET", "/api/v1/status", None, _headers(bound_token))
-    if status != HTTPStatus.SERVICE_UNAVAILABLE:
-        raise TimeoutError(
-            "most replicas don't answer, so its keys may have been revoked, and it is not believed. "
-            "Bring the addresses in operator.toml up to date, or run this in the co-op's folder"
-        )
-    return status, answer
-
-
-def _change(
-    connection: http.client.HTTPConnection,
-    method: str,
-    path: str,
-    data: bytes | None,
-    headers: dict[str, str],
-) -> tuple[int, bytes]:
-    """A change's status and answer. It is sent only to a replica that has just given the store's revision.
-
-    A paused replica accepts connections, and one without a quorum can't say what it stored. With that
-    revision, the change can undo none that is made after this command has given up.
-    """
-    for _ in range(MOST_OVERTAKEN):
-        connection.request("GET", "/api/v1/revision", headers=headers)
-        response = connection.getresponse()
-        status, answer = response.status, response.read()
-        if status == HTTPStatus.OK:
-            since = {"Lowmere-Since": answer.decode(errors="replace")}
-            status, answer = _exchange(connection, method, path, data, headers | since)
-        if status != HTTPStatus.PRECONDITION_FAILED:
-            break
-    return status, answer
-
-
-def _exchange(
-    connection: http.client.HTTPConnection,
-    method: str,
-    path: str,
-    data: bytes | None,
-    headers: dict[str, str],
-    save_to: BinaryIO | None = None,
-) -> tuple[int, bytes]:
-    """One request's status and answer. Raises Unavailable if a change may have been made."""
-    try:
-        connection.request(method, path, data, headers)
-        connection.sock.settimeout(
-            WHOLE_STORE_S if path.startswith(("/api/v1/backup", "/api/v1/restore")) else ANSWER_S
-        )
-        response = connection.getresponse()
-        if save_to and response.status == 200:
-            _save(response, save_to)
-        status, answer = response.status, response.read()
-    except (OSError, http.client.HTTPException) as error:
-        if method == "GET":
-            raise
-        raise Unavailable(f"{error}: {IN_DOUBT}") from None
-    if status >= 500 and method != "GET" and not _failure(answer).is_unchanged:
-        raise Unavailable(f"{_failure(answer).error}: {IN_DOUBT}")
-    return status, answer
-
-
-def _save(response: http.client.HTTPResponse, file: BinaryIO) -> None:
-    file.seek(0)
-    file.truncate()
-    while block := response.read(2**20):
-        try:
-            file.write(block)
-        except OSError as error:  # It is no fault of the replica's.
-            raise UserError(f"can't write the answer: {error.strerror}") from None
-    if response.length:
-        raise http.client.IncompleteRead(b"", response.length)
-
-
-def _failure(answer: bytes) -> _Failure:
-    try:
-        return msgspec.json.decode(answer, type=_Failure)
-    except msgspec.DecodeError:
-        return _Failure(answer[:200].decode(errors="replace"))

@@ -9,18 +9,10 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 import msgspec
 import typer
 
-from lowmere.cli.remote import (
-    IN_DOUBT,
-    UNCHANGED,
-    ApiClient,
-    NoQuorum,
-    ReplicaToml,
-    changing_folder,
-    one_at_a_time,
-    segment,
-)
+from lowmere.cli.remote import ApiClient, ReplicaToml, changing_folder, one_at_a_time
 from lowmere.cli.review_text import review_lines
 from lowmere.errors import Unavailable, UserError
+from lowmere.operator.connection import IN_DOUBT, UNCHANGED, NoQuorum, segment
 
 if TYPE_CHECKING:
     from lowmere.core.protocol.messages import SignedReplicaList
@@ -333,7 +325,7 @@ def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
 
 def _finish_revocation(api: ApiClient, listed: dict[str, Any]) -> bool:
     """Dates a replacement that had no quorum, if the cluster now goes by it. Returns whether it did."""
-    from lowmere.cli.revoked_keys import private_cluster_key
+    from lowmere.operator.revoked_keys import private_cluster_key
     from lowmere.provision.replicas import CoopFolder
     from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
 

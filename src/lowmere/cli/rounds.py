@@ -8,9 +8,10 @@ import msgspec
 import typer
 
 from lowmere.cli.inputs import FeederId
-from lowmere.cli.remote import ApiClient, feeder_path, one_at_a_time, segment
+from lowmere.cli.remote import ApiClient, one_at_a_time
 from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
 from lowmere.errors import UserError
+from lowmere.operator.connection import feeder_path, segment
 
 OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
 

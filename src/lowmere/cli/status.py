@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
-from lowmere.cli.remote import ApiClient, NoQuorum, feeder_path
+from lowmere.cli.remote import ApiClient
 from lowmere.errors import Unavailable, UserError
+from lowmere.operator.connection import NoQuorum, feeder_path
 from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
 
 if TYPE_CHECKING:

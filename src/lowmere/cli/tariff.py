@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 import typer
 
 from lowmere.cli.inputs import Insist, Timezone, conclude
-from lowmere.cli.remote import ApiClient, segment
+from lowmere.cli.remote import ApiClient
 from lowmere.core.grid.plausibility import (
     COLUMNS,
     USUAL_PRICE,
@@ -20,6 +20,7 @@ from lowmere.core.grid.plausibility import (
 from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
+from lowmere.operator.connection import segment
 from lowmere.runtime.clock import INTERVAL_S
 
 tariff = typer.Typer(name="tariff", help="Set, load and show tariffs.", no_args_is_help=True)

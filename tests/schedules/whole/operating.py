@@ -103,7 +103,7 @@ class Operator:
 
         while True:
             try:
-                with patch("lowmere.cli.remote.ask", ask):
+                with patch("lowmere.operator.connection.ask", ask):
                     return CliRunner().invoke(app, list(map(str, words)), catch_exceptions=False)
             except _Unanswered as asked:
                 answers[str(asked)] = await self.call("GET", str(asked))

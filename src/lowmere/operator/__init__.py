@@ -1,0 +1,1 @@
+"""Operating a co-op from Python."""
