@@ -19,16 +19,25 @@ def warnings_of(folder, column, cell):
     return review.conclude(insist=False)
 
 
-@pytest.mark.parametrize("column", ["parent_id", "Fed from", "Übergeordnet"])
+@pytest.mark.parametrize("column", ["Parent", "Fed from", "Übergeordnet"])
 def test_a_column_that_names_another_branch_is_refused(tmp_path, column):
-    with pytest.raises(BadInput, match=r"branches.csv, row 3, .* 'spur'.* can't hold another"):
+    with pytest.raises(BadInput, match=r"branches.csv, row 3, .* 'spur'.* name the column parent_id"):
         warnings_of(tmp_path, column, "spur")
 
 
 @pytest.mark.parametrize("cell", ["north", "tx", "by the mill"])
 def test_any_other_unknown_column_only_gives_a_warning(tmp_path, cell):
-    (warning,) = warnings_of(tmp_path, "parent_id", cell)
+    (warning,) = warnings_of(tmp_path, "Fed from", cell)
     assert "is ignored" in warning
+
+
+@pytest.mark.parametrize(
+    ("parent", "problem"),
+    [("tx", "would lie inside itself: tx in tx"), ("south-spur", "A parent must be on the same feeder")],
+)
+def test_a_loop_or_an_unknown_parent_is_refused_with_its_row(tmp_path, parent, problem):
+    with pytest.raises(BadInput, match=f"branches.csv, row 3, column parent_id: .*{problem}"):
+        warnings_of(tmp_path, "parent_id", parent)
 
 
 def test_a_branchs_meters_are_not_said_to_be_ignored(tmp_path):

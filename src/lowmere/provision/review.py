@@ -35,6 +35,7 @@ from lowmere.provision.rosters import (
     LIMIT_COLUMNS,
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
+    OTHER_BRANCH_COLUMNS,
     SITE_COLUMNS,
     branches_file,
     known_branch,
@@ -48,7 +49,7 @@ from lowmere.runtime.tables.table import TOTALS, column_key, shortened
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS, EXPORT_CAP)
-KNOWN_BRANCH_COLUMNS = (*BRANCH_COLUMNS, "firm_cap_kw", "meters")
+KNOWN_BRANCH_COLUMNS = (*BRANCH_COLUMNS, *OTHER_BRANCH_COLUMNS)
 KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
@@ -193,7 +194,9 @@ def _total_doubts(column: str, name: str) -> list[Doubt]:
 def _nesting_doubts(branch: Mapping[str, str], feeder: Feeder) -> list[Doubt]:
     """A doubt about each unknown column in which a branch's row names another, as a parent would be."""
     others = {each.branch_id for each in feeder.branches} - {branch["branch_id"], feeder.feeder_id}
-    sentence = "One branch can't hold another, so that branch's cap would not hold this one's farms."
+    sentence = (
+        "If this one lies inside it, name the column parent_id. Otherwise its cap won't hold these farms."
+    )
     return [
         Doubt(column, f"found the branch {name!r}. {sentence}")
         for column, name in branch.items()

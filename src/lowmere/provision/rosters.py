@@ -23,7 +23,7 @@ from lowmere.core.grid.site import (
     Guard,
     Site,
 )
-from lowmere.core.limits.layout import layout_problem
+from lowmere.core.limits.layout import layout_problem, tree_problem
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.provision.tariff_file import tariff_id_in
 from lowmere.runtime.tables import cells
@@ -38,7 +38,8 @@ LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they m
 INSTALLED = "installed"  # likewise
 EXPORT_CAP = "export_cap_kw"  # of feeders.csv; empty for no limit
 CONSTRAINT_COLUMNS = ("branch_id", "curtails")  # of sites.csv; they may be left out, or empty
-BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")  # and if wanted firm_cap_kw and meters
+BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")
+OTHER_BRANCH_COLUMNS = ("firm_cap_kw", "meters", "parent_id", EXPORT_CAP)  # they may be left out, or empty
 BRANCHES_FILE = "branches.csv"
 _FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
 _amount = cells.between(0, MAX_AMOUNT)
@@ -91,20 +92,31 @@ def _with_branches(
 ) -> dict[str, Feeder]:
     caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     branches: dict[str, dict[str, Branch]] = {feeder_id: {} for feeder_id in feeders}
+    rows: dict[tuple[str, str], cells.Row] = {}
     for row in read_rows(path, BRANCH_COLUMNS):
-        branch_id, others = row.text("branch_id", parse_id), branches[known_feeder(row, caps_kw)]
-        if branch_id in others:
-            raise row.bad("branch_id", f"{branch_id!r} is listed twice")
-        cap_kw = row.get("cap_kw", cells.positive)
-        firm_kw = row.get("firm_cap_kw", cells.between(0, cap_kw)) if row.cells.get("firm_cap_kw") else None
-        meters = row.get("meters", cells.between(0, MAX_METERS)) if row.cells.get("meters") else 0
-        if meters % 1:
-            raise row.bad("meters", f"{meters:g} is not a whole number")
-        others[branch_id] = Branch(branch_id, min(cap_kw, MAX_AMOUNT), firm_kw, int(meters))
-    return {
+        branch, feeder_id = _branch(row, parse_id), known_feeder(row, caps_kw)
+        if branch.branch_id in branches[feeder_id]:
+            raise row.bad("branch_id", f"{branch.branch_id!r} is listed twice")
+        branches[feeder_id][branch.branch_id], rows[feeder_id, branch.branch_id] = branch, row
+    found = {
         feeder_id: replace(feeders[feeder_id], branches=tuple(own[each] for each in sorted(own)))
         for feeder_id, own in branches.items()
     }
+    for feeder_id, feeder in found.items():
+        if problem := tree_problem(feeder):
+            raise rows[feeder_id, problem[0]].bad("parent_id", problem[1])
+    return found
+
+
+def _branch(row: cells.Row, parse_id: Callable[[str], str]) -> Branch:
+    branch_id, cap_kw = row.text("branch_id", parse_id), row.get("cap_kw", cells.positive)
+    firm_kw = row.get("firm_cap_kw", cells.between(0, cap_kw)) if row.cells.get("firm_cap_kw") else None
+    meters = row.get("meters", cells.between(0, MAX_METERS)) if row.cells.get("meters") else 0
+    if meters % 1:
+        raise row.bad("meters", f"{meters:g} is not a whole number")
+    parent_id = row.text("parent_id", parse_id) if row.cells.get("parent_id") else ""
+    export_kw = row.get(EXPORT_CAP, _amount) if row.cells.get(EXPORT_CAP) else None
+    return Branch(branch_id, min(cap_kw, MAX_AMOUNT), firm_kw, int(meters), parent_id, export_kw)
 
 
 def known_branch(row: cells.Row, feeder: Feeder) -> str:

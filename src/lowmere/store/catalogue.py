@@ -31,7 +31,7 @@ _DAYS_PER_WRITE = 100
 class Bootstrap(Struct, frozen=True):
     """What a new cluster starts with."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     settings: Settings
     feeders: tuple[Feeder, ...]

@@ -5,6 +5,8 @@ from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
+from lowmere.core.grid.tree import HEAD, Tree
+
 INTERVALS_PER_HOUR = 4
 DAY = 96  # intervals
 
@@ -60,7 +62,7 @@ class Site(msgspec.Struct, frozen=True):
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
     installed: bool = True  # False: it draws from the feeder, but has no controller yet
     tariff_id: str = MAIN_TARIFF
-    branch_id: str = ""  # of the feeder's branch that it is on, if any
+    branch_id: str = ""  # of the innermost branch that it is on, if any
     curtails: bool = True  # whether its controller can limit its solar. Only an export cap asks it to.
 
     @property
@@ -109,7 +111,7 @@ def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
 
 
 class Branch(msgspec.Struct, frozen=True):
-    """An import cap on some of a feeder's sites, such as a transformer's."""
+    """Caps on some of a feeder's sites, such as a spur's or a transformer's. They cover its branches too."""
 
     branch_id: str
     cap_kw: float
@@ -117,12 +119,14 @@ class Branch(msgspec.Struct, frozen=True):
     # One frees most of its guard: journal/decisions/one-meter-vouches.md. None by default, since they
     # must be fitted. Adding or revoking one sets this.
     meters: Annotated[int, msgspec.Meta(ge=0, le=MAX_METERS)] = 0
+    parent_id: str = HEAD  # of the branch that it lies inside, if any
+    export_cap_kw: Amount | None = None  # the most that its sites may export; None for no limit
 
 
 class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     feeder_id: str
     cap_kw: float
@@ -185,9 +189,27 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
         numbers = {branch.branch_id: number for number, branch in enumerate(self.branches, 1)}
         return tuple(numbers.get(site.branch_id, 0) for site in self.installed_sites)
 
+    @cached_property
+    def tree(self) -> Tree:
+        """How its branches lie inside each other, and which have sums."""
+        parents = {branch.branch_id: branch.parent_id for branch in self.branches}
+        return Tree(parents, (site.branch_id for site in self.sites))
+
+    def sites_under(self, branch_id: str) -> tuple[Site, ...]:
+        """The sites that a branch's caps cover, with those of the branches inside it."""
+        return self._sites_by_branch.get(branch_id, ()) if branch_id else self.sites
+
+    @cached_property
+    def _sites_by_branch(self) -> dict[str, tuple[Site, ...]]:
+        found: dict[str, list[Site]] = {}
+        for site in self.sites:
+            for branch_id in self.tree.path(site.branch_id):
+                found.setdefault(branch_id, []).append(site)
+        return {branch_id: tuple(sites) for branch_id, sites in found.items()}
+
     def on_branch(self, branch: Branch) -> "Feeder":
         """One of its branches, as a feeder of its own with no meter."""
-        sites = tuple(site for site in self.sites if site.branch_id == branch.branch_id)
+        sites = self.sites_under(branch.branch_id)
         connections_kw = sum(site.connection_kw[0] for site in sites if not site.installed)
         return msgspec.structs.replace(
             self,
@@ -229,7 +251,7 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
         """The summed export connections of the sites that are listed with nothing to limit their solar."""
         return sum(site.connection_kw[1] for site in self.sites if not (site.installed and site.curtails))
 
-    @property
+    @cached_property
     def uninstalled_kw(self) -> float:
         """The most that the uninstalled sites draw together: the operator's figure, or their connections."""
         each_kw = [site.connection_kw[0] for site in self.sites if not site.installed]

@@ -4,7 +4,29 @@ import math
 from collections import Counter
 
 from lowmere.core.grid.site import MAX_BRANCHES, SHARE_ROUNDING, UNSTATED_KW, Feeder
+from lowmere.core.grid.tree import HEAD
 from lowmere.core.secagg.keepers import MIN_SUM
+
+
+def tree_problem(feeder: Feeder) -> tuple[str, str] | None:
+    """The first branch that has no place in a tree, and why."""
+    name, parents = f"feeder {feeder.feeder_id}", {each.branch_id: each.parent_id for each in feeder.branches}
+    for branch_id, parent_id in parents.items():
+        if parent_id != HEAD and parent_id not in parents:
+            why = f"would lie inside {parent_id[:80]}, but {name} has no such branch"
+            return branch_id, f"branch {branch_id} {why}. A parent must be on the same feeder"
+        if parents.get((path := feeder.tree.path(branch_id))[-1]) == branch_id:
+            return (
+                branch_id,
+                f"branch {branch_id} of {name} would lie inside itself: {' in '.join((*path, branch_id))}",
+            )
+    return None
+
+
+def is_flat(feeder: Feeder) -> bool:
+    """Whether the last release can hold its branches: all summed, none inside another, and none on export."""
+    is_summed = {site.branch_id for site in feeder.sites} <= {HEAD, *feeder.tree.summed}
+    return is_summed and all(not each.parent_id and each.export_cap_kw is None for each in feeder.branches)
 
 
 def layout_problem(feeder: Feeder) -> str | None:
@@ -15,6 +37,10 @@ def layout_problem(feeder: Feeder) -> str | None:
     Keepers open no group's total until that many are running.
     """
     name, known = f"feeder {feeder.feeder_id}", {"", *(branch.branch_id for branch in feeder.branches)}
+    if found := tree_problem(feeder):
+        return found[1]
+    if any(each.parent_id or each.export_cap_kw is not None for each in feeder.branches):
+        return f"{name} would have a branch inside another, or one with an export cap, and those are not held"
     if len(feeder.branches) > MAX_BRANCHES:
         return f"{name} would have {len(feeder.branches)} branches; expected at most {MAX_BRANCHES}"
     if stray := next((site for site in feeder.sites if site.branch_id not in known), None):

@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +35,7 @@ from lowmere.provision.rosters import (
     LIMIT_COLUMNS,
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
+    OTHER_BRANCH_COLUMNS,
     SITE_COLUMNS,
     known_feeder,
     read_rosters,
@@ -54,6 +56,7 @@ LATER_FIELDS = [
     ("branches", ()),
     ("export_cap_kw", None),
     ("meters", 0),
+    ("parent_id", ""),
     ("site_id", ""),
     ("direction", "import"),
 ]  # that rosters have gained since run format 2, with their defaults
@@ -302,13 +305,13 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     columns = FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS + LIVE_SUM_COLUMNS
     write_csv(folder / "feeders.csv", (*columns, EXPORT_CAP), feeders)
     branches = [
-        (branch.branch_id, feeder.feeder_id, branch.cap_kw, branch.firm_cap_kw, branch.meters)
+        (branch.branch_id, feeder.feeder_id, branch.cap_kw, *attrgetter(*OTHER_BRANCH_COLUMNS)(branch))
         for feeder in fleet.feeders
         for branch in feeder.branches
     ]
     (folder / BRANCHES_FILE).unlink(missing_ok=True)
     if branches:
-        write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, "firm_cap_kw", "meters"), branches)
+        write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, *OTHER_BRANCH_COLUMNS), branches)
     write_csv(
         folder / "sites.csv",
         (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id"),
