@@ -35,7 +35,7 @@ def safe_alone_but_not_together() -> Fleet:
 @pytest.mark.usefixtures("patient")
 def test_a_merge_that_is_safe_at_every_farm_but_over_the_cap_in_sum_is_refused(tmp_path):
     fleet = safe_alone_but_not_together()
-    averaged = simulate(fleet, tmp_path / "a", {}, rounds=3, rule="fedavg", upload_window_s=PATIENT_S)
+    averaged = simulate(fleet, tmp_path / "a", {}, rounds=3, rule="unrestrained", upload_window_s=PATIENT_S)
     assert [(row["outcome"], row["sites_checked"]) for row in averaged.rows("rounds")] == [
         ("refused", 12)
     ] * 3

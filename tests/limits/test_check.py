@@ -17,6 +17,7 @@ from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.validation import _require_row
+from lowmere.learning.rules import rule_named
 from tests.limits.coop import CAP_KW, EVERYONE, FARMS, FEEDER, START, Coop, changed, steady_kw
 
 SLOTS = np.arange(WEEK + 9 * DAY) % DAY
@@ -175,7 +176,14 @@ def test_a_battery_in_shadow_mode_is_reserved_for_in_full_and_bids_nothing():
 
 
 @pytest.mark.parametrize("rule", ["fedavg", "penalty"])
-def test_a_rule_that_knows_of_no_cap_is_refused_on_a_full_feeder_and_published_on_a_roomy_one(rule):
+def test_a_baseline_rule_is_published_on_a_full_feeder_with_the_defaults_allowance(rule):
+    coop, default = Coop(rule=rule).run(hours=2), Coop().run(hours=2)
+    assert coop.published and coop.cut_off_draw_kw() == default.cut_off_draw_kw() <= CAP_KW
+
+
+@pytest.mark.parametrize("strategy", ["fedavg", "penalty"])
+def test_a_rule_that_knows_of_no_cap_is_refused_on_a_full_feeder_and_published_on_a_roomy_one(strategy):
+    rule = rule_named("unrestrained")._replace(strategy=rule_named(strategy).strategy)
     coop = Coop(rule=rule).run(hours=2)
     assert not coop.published and "no allowance that the rule offers fits" in coop.result.reason
     assert coop.kinds == {AlarmKind.VERSION_TIGHTENED} and coop.cut_off_draw_kw() <= CAP_KW

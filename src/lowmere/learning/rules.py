@@ -42,9 +42,8 @@ class Rule(NamedTuple):
 
 _DEFAULT = Rule(VOTE, highest_that_fits, dual_ascent)
 _EQUAL_WEIGHTS = _DEFAULT._replace(strategy=VOTE._replace(gains=None))
+_PENALTY = _DEFAULT._replace(strategy=PENALTY)
 _BUILT_IN = {
-    "fedavg": Rule(FEDAVG, unrestrained),
-    "penalty": Rule(PENALTY, unrestrained),
     "frozen": Rule(FROZEN, highest_that_fits),
     "default": _DEFAULT,
     # The default with one ingredient changed, to show what that ingredient adds.
@@ -53,8 +52,12 @@ _BUILT_IN = {
     "price-only": _DEFAULT._replace(strategy=FROZEN),
     "equal-weights": _EQUAL_WEIGHTS,
     "default-equal": _EQUAL_WEIGHTS,
-    "default-mean": _DEFAULT._replace(strategy=PENALTY),
+    "fedavg": _DEFAULT._replace(strategy=FEDAVG),
+    "penalty": _PENALTY,
+    "default-mean": _PENALTY,
     "fedadam": _DEFAULT._replace(strategy=FEDADAM),
+    # Plain averaging that leaves batteries to their own plans, to show what the cap check refuses.
+    "unrestrained": Rule(FEDAVG, unrestrained),
 }
 
 

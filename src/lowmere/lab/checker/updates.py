@@ -25,6 +25,7 @@ RULES = {
     "default-mean": ("penalty", "mean"),
     "fedavg": ("equal", "mean"),
     "penalty": ("penalty", "mean"),
+    "unrestrained": ("equal", "mean"),
 }
 MOST_GUESSES = 256  # at which of their unanswered updates the farms had counted
 
