@@ -19,7 +19,8 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol.codec import encode
 from lowmere.store import layout
-from lowmere.store.audit import AuditEntry, AuditKind
+from lowmere.store.audit import AuditEntry
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Get, Put
 from lowmere.store.draws import RecordedDraw
 from lowmere.store.feeder_log import persist

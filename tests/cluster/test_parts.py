@@ -52,7 +52,7 @@ def test_killing_a_group_does_not_wait_for_a_stranger_that_has_a_dead_members_id
 
 POOL_OWNER = """
 import os, sys, time
-from lowmere.lab.run.pool import process_pool
+from lowmere.runtime.pool import process_pool
 with process_pool(1, sys.argv[1]) as pool:
     worker = pool.submit(os.getpid).result()
     jobs = [pool.submit(time.sleep, 600) for _ in range(3)]

@@ -10,13 +10,17 @@ from lowmere.cli import status as command
 from lowmere.replica.monitoring.health import FeederDetail, Health
 
 
+def client(answers):
+    return SimpleNamespace(status=lambda: answers[Health], feeder_status=lambda _: answers[FeederDetail])
+
+
 @pytest.mark.parametrize(("left", "code"), [({"farm-1": "0.1.0"}, 1), ({}, 0)])
 def test_a_feeders_status_exits_with_1_until_no_farm_is_left_to_upgrade(monkeypatch, left, code):
     answers = {
         Health: Health(running=True, quorum=True, answered_by="a", now_s=0.0, replicas=()),
         FeederDetail: SimpleNamespace(other_software=left),
     }
-    api = SimpleNamespace(ask=lambda *_, into, **__: answers[into], show=lambda *_: None)
+    api = SimpleNamespace(client=client(answers), show=lambda *_: None)
     monkeypatch.setattr(command, "_detail_lines", lambda *_: [])
     with pytest.raises(typer.Exit) as ended:
         command.status(api, feeder="north")
@@ -30,7 +34,7 @@ def test_a_feeders_status_names_the_alarm_that_sets_its_exit_code(monkeypatch):
         FeederDetail: SimpleNamespace(other_software={}),
     }
     shown = []
-    api = SimpleNamespace(ask=lambda *_, into, **__: answers[into], show=lambda _, text: shown.append(text))
+    api = SimpleNamespace(client=client(answers), show=lambda _, text: shown.append(text))
     monkeypatch.setattr(command, "_detail_lines", lambda *_: [])
     with pytest.raises(typer.Exit) as ended:
         command.status(api, feeder="north")

@@ -15,7 +15,7 @@ from lowmere.replica.api.farms import FarmChange, NewCap, change_farm, set_nomin
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.routes import Conflict, RequestContext
 from lowmere.store import layout
-from lowmere.store.audit import AuditKind
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, value_of

@@ -8,7 +8,7 @@ from lowmere.cli.remote import ApiClient
 from lowmere.cli.tariff import load
 from lowmere.core.grid.time import time_at
 from lowmere.errors import UserError
-from lowmere.operator.connection import ask
+from lowmere.operator.connection import Connection, ask
 from lowmere.runtime.clock import INTERVAL_S
 
 NOW = int(time.time() // 3600) * 3600 // int(INTERVAL_S)
@@ -50,7 +50,7 @@ def write(folder, prices, hours=None, export_price=0.05):
 @pytest.fixture
 def sent(monkeypatch):
     bodies = []
-    monkeypatch.setattr(ApiClient, "change", lambda *arguments: bodies.append(arguments[-1]))
+    monkeypatch.setattr(Connection, "change", lambda *arguments: bodies.append(arguments[-1]))
     return bodies
 
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from lowmere.cli.farms import _least_noise_kw
+from lowmere.cli.remote import complain
+from lowmere.operator.invitations import _least_noise_kw
 from tests.deployment.coop import SITES
 from tests.hostile import test_late_requests
 
@@ -55,7 +56,7 @@ async def test_a_move_that_would_empty_a_branch_is_refused(scene, farms):
 
 
 async def test_an_invitation_does_not_give_a_branchs_cap_as_the_feeders(scene, farms, capsys):
-    _least_noise_kw("feeder", await scene.must("GET feeders/feeder/invitation-terms"))
+    _least_noise_kw("feeder", await scene.must("GET feeders/feeder/invitation-terms"), complain)
     assert "its smallest branch, spur, has a cap of 500 kW" in capsys.readouterr().err
 
 

@@ -10,6 +10,7 @@ from lowmere.cli.remote import ApiClient
 from lowmere.core.protocol.joining import Token
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.core.secagg.noise import noise_for
+from lowmere.operator import invitations
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import read_register
 from tests.deployment.coop import FEEDER, SITES
@@ -27,7 +28,7 @@ async def test_feeders_are_invited_a_few_in_each_change_and_each_on_its_own_term
         )
         for name, kw in caps_kw.items()
     )
-    monkeypatch.setattr(farms, "BATCH_FARMS", 20)
+    monkeypatch.setattr(invitations, "BATCH_FARMS", 20)
     monkeypatch.setattr(
         "tests.hostile.api.Bootstrap",
         lambda settings, _, logins: Bootstrap(settings, feeders, logins, by_invitation=True),

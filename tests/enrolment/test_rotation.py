@@ -12,8 +12,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lowmere.cli.farms import _invite
-from lowmere.cli.remote import ApiClient
 from lowmere.client.connection import dialler
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.key_changes import sign_key_change
@@ -27,6 +25,8 @@ from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import claim
+from lowmere.operator import Client, invitations
+from lowmere.operator.connection import Connection
 from lowmere.replica.owner.roster_sync import MAX_ROTATIONS
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.pki.authority import fingerprint, load_key
@@ -244,8 +244,8 @@ def joined_feeder(coop, feeder_id):
     site_ids = [f"{feeder_id}-{number}" for number in range(12)]
     for site_id in site_ids:
         assert coop.post("farms", site_id=site_id, **figures) is None
-    listed = list(coop.farms(feeder_id).values())
-    (tokens,) = _invite(ApiClient(coop.operator), coop.operator.with_name("keys"), 1, listed, {})
+    listed = Client(coop.operator).farms.list(feeder_id)
+    (tokens,) = invitations.invite(Connection(coop.operator), coop.operator.with_name("keys"), 1, listed, {})
     for site_id, token in tokens.items():
         join(token, coop.folder / site_id)
     return {site_id: read_farm_config(coop.folder / site_id / "farm.toml") for site_id in site_ids}

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 from typer.testing import CliRunner
 
-from lowmere.cli import replicas
 from lowmere.cli.main import app
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
 from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.operator import replicas
 from lowmere.replica.api import enrolment
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.config import read_replica_config

@@ -6,11 +6,11 @@ import time
 
 import pytest
 
-from lowmere.cli import replicas, status
-from lowmere.cli.remote import ApiClient
 from lowmere.client.meter_session import MeterSession
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
+from lowmere.operator import Client, replicas
+from lowmere.operator.connection import Connection
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.store import layout
 from lowmere.store.credentials import new_operator, read_operators
@@ -122,9 +122,9 @@ async def test_with_no_quorum_no_token_is_judged_and_commands_still_tell_of_the_
     for token in scene.token, "unknown":
         code, answer = await scene.ask("GET status", token=token)
         assert code == 503 and "secret" not in str(answer) and "feeder" not in answer["error"]
-    health = await asyncio.to_thread(status._ask, ApiClient(scene.operator))
+    health = await asyncio.to_thread(Client(scene.operator).status)
     assert not health.quorum and [each.state for each in health.replicas] == ["no_quorum"] * 3
-    listed = await asyncio.to_thread(replicas._listed, ApiClient(scene.operator))
+    listed = await asyncio.to_thread(replicas._listed, Connection(scene.operator))
     assert not listed["settled"] and len(listed["addresses"]) == 3
 
 
@@ -143,11 +143,11 @@ async def test_with_no_quorum_a_stranger_is_told_nothing_of_the_replicas(scene):
 async def test_a_command_that_reaches_one_replica_of_three_believes_only_its_word_of_an_outage(scene):
     seen = read_operator_config(scene.operator)
     urls = [*seen.replicas, "https://127.0.0.1:1", "https://127.0.0.1:2"]
-    api = ApiClient(write_operator(scene.operator, urls, seen.token, seen.trusted))
+    client = Client(write_operator(scene.operator, urls, seen.token, seen.trusted))
     with pytest.raises(Unavailable, match="not believed"):
-        await asyncio.to_thread(status._ask, api)
+        await asyncio.to_thread(client.status)
     scene.own.is_out = scene.others.is_out = True
-    assert not (await asyncio.to_thread(status._ask, api)).quorum
+    assert not (await asyncio.to_thread(client.status)).quorum
     write_operator(scene.operator, urls, "0" * 64, seen.trusted)
     with pytest.raises(Unavailable, match="no quorum"):
-        await asyncio.to_thread(status._ask, api)
+        await asyncio.to_thread(client.status)

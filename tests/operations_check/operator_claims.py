@@ -10,7 +10,7 @@ from typing import Any
 
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.runtime.clock import INTERVAL_S
-from lowmere.store.audit import AuditKind
+from lowmere.store.audit_kind import AuditKind
 from tests.operations_check.record import Event, Record, is_in_doubt
 from tests.operations_check.values import LATE_S, Values, latest_effect, may_have_worked
 

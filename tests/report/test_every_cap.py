@@ -19,7 +19,7 @@ from lowmere.lab.report.score import examine
 from lowmere.lab.report.sweep import SweepRun, write_comparison
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.store_records import Layout
-from lowmere.store.audit import AuditKind
+from lowmere.store.audit_kind import AuditKind
 from tests.report.test_what_befell_a_run import action
 from tests.sim.test_constraints import BRANCH_KW, EXPORT_KW, branched, sunny
 

@@ -27,7 +27,8 @@ from lowmere.lab.run.operated_caps import with_operated_caps
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import OperatorAction
 from lowmere.lab.study.study import Study, StudyOptions
-from lowmere.store.audit import AuditEntry, AuditKind
+from lowmere.store.audit import AuditEntry
+from lowmere.store.audit_kind import AuditKind
 from tests.report.test_commands import lowmere
 
 FLEET = generate(12, days=8, meter=True)

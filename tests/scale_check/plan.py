@@ -15,7 +15,8 @@ from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.provision.folders import Server
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.credentials import Operator, new_operator
+from lowmere.store.credentials import new_operator
+from lowmere.store.logins import Operator
 
 CONGESTED_HOUR = 21  # Cheap power begins, so every battery wants to charge.
 SAMPLE_S = 10  # of the replicas' costs

@@ -16,7 +16,8 @@ from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.openadr.follower import store_event_caps
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import put_tariff
 from lowmere.store.client import Delete, Get, Put, value_of
 from lowmere.store.restore import restore

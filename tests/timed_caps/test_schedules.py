@@ -7,12 +7,12 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
-from lowmere.cli.caps import load
 from lowmere.core.grid.cap_schedule import MAX_PERIODS, CapSchedule, Period, lowest_kw
 from lowmere.core.grid.local_hours import QUARTERS, WEEKDAYS
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, cap_in_force_kw
 from lowmere.errors import UserError
+from lowmere.operator import Client
 from lowmere.provision.caps_file import read_caps
 from lowmere.replica.openadr.follower import first_lowered
 from lowmere.runtime.tables.cells import BadInput
@@ -110,7 +110,7 @@ def test_times_of_day_are_widened_to_whole_quarter_hours(read, typed, hours):
 def test_a_column_that_would_be_ignored_and_so_widen_a_cap_is_refused(tmp_path, column):
     (path := tmp_path / "caps.csv").write_text(f"{column},cap_kw,notes\nx,200,asked by telephone")
     with pytest.raises(UserError, match=f"column {column}: this column is unknown") as raised:
-        load(None, path, "north")
+        Client().caps.load(path, feeder="north")
     assert "column notes" not in str(raised.value)
 
 

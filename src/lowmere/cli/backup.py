@@ -1,20 +1,18 @@
 """`lowmere backup`, `lowmere restore` and `lowmere recover`."""
 
-import contextlib
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from lowmere.cli.remote import ApiClient, Json, ReplicaToml, show
-from lowmere.errors import Unavailable, UserError
-from lowmere.runtime.files import writing
+from lowmere.cli.remote import ApiClient, Json, ReplicaToml, complain, show
+from lowmere.errors import Unavailable
+from lowmere.operator.backup import checked_backup
 
 if TYPE_CHECKING:
-    from lowmere.store.backup import Backup
     from lowmere.store.backup_file import OpenBackup
-    from lowmere.store.restore import Restored
+    from lowmere.store.restored import Restored
 
 WORKERS_START_S = 60.0  # A restore may be run as soon as the replicas have been started.
 File = Annotated[Path, typer.Argument(help="The backup.", dir_okay=False)]
@@ -22,50 +20,13 @@ Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 
 
 def backup(api: ApiClient, file: File) -> None:
-    """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
-    from lowmere.store.backup_file import read_backup
-    from lowmere.store.record_log import replacing
+    """Copy the store to a file, while rounds go on. An earlier backup there is replaced.
 
-    with writing(file):
-        if file.exists() and not _is_a_backup(file):
-            raise UserError(f"{file} is not a backup, so it was not replaced")
-        with replacing(file) as draft:
-            api.ask("GET", "backup", into=bytes, save_to=draft)
-            draft.seek(0)
-            new = read_backup(draft)
-            if file.exists() and file.stat().st_size and (kept := _keep_if_it_has_more(file, new)):
-                typer.echo(f"lowmere: the earlier {kept}", err=True)
-    _warn_of_missing_history(file, new)
-    taken = new.backup
-    result = {"file": str(file), "cluster_id": taken.cluster_id, "keys": len(taken.values), "bytes": new.size}
-    api.show(result, f"Backed up cluster {taken.cluster_id} to {file} ({new.size:,} bytes).")
-
-
-def _keep_if_it_has_more(file: Path, new: "OpenBackup") -> str:
-    from lowmere.store.backup_file import open_backup
-    from lowmere.store.divergence import keep_if_it_has_more
-    from lowmere.store.segments import any_of
-
-    with contextlib.ExitStack() as stack:
-        sources = [new.source]
-
-        def read() -> "Backup":
-            old = stack.enter_context(open_backup(file))
-            sources.append(old.source)
-            if any(map(old.source, new.lacking)):
-                raise UserError("it holds history that no replica could give")
-            return old.backup
-
-        return keep_if_it_has_more(file, read, new.backup, any_of(sources))
-
-
-def _warn_of_missing_history(file: Path, opened: "OpenBackup") -> None:
-    if opened.lacking:
-        typer.echo(
-            f"lowmere: {file} names {len(opened.lacking):,} files of old history that it does not hold. "
-            "Nothing else is affected; see `lowmere status`",
-            err=True,
-        )
+    Exits with 1 if the backup lacks some old history.
+    """
+    made = api.client.backup(file)
+    api.show(made, f"Backed up cluster {made.cluster_id} to {file} ({made.bytes:,} bytes).")
+    raise typer.Exit(int(bool(made.missing_history)))
 
 
 def restore(
@@ -83,35 +44,17 @@ def restore(
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""
     import asyncio
 
-    from lowmere.store.backup import MAX_UPLOAD_BYTES
-    from lowmere.store.backup_file import as_one_file, open_backup
-    from lowmere.store.restore import Restored
-
-    def check_size(size: int) -> None:
-        if not replica and size > MAX_UPLOAD_BYTES:
-            raise UserError(
-                f"{file} is larger than the {MAX_UPLOAD_BYTES >> 30} GiB that the API takes; "
-                "if it is a backup, restore it on a replica's machine, with --replica"
-            )
-
-    with contextlib.ExitStack() as stack:
-        try:
-            check_size(file.stat().st_size)
-            saved = stack.enter_context(open_backup(file))
-        except OSError as error:
-            raise UserError(f"can't read {file}: {error.strerror}") from None
-        except MemoryError:
-            raise UserError(f"{file} does not fit in this machine's memory") from None
-        check_size(saved.size)
-        _warn_of_missing_history(file, saved)
+    def consent() -> None:
         if not yes:
-            typer.confirm(
-                "Prices that were changed since the backup will go back. Go on?", abort=True, err=True
-            )
-        if replica:
+            question = "Prices that were changed since the backup will go back. Go on?"
+            typer.confirm(question, abort=True, err=True)
+
+    if replica:
+        with checked_backup(file, complain) as saved:
+            consent()
             done = asyncio.run(_restore_here(replica, saved, force))
-        else:
-            done = api.ask("POST", f"restore?force={force}", as_one_file(saved), into=Restored)
+    else:
+        done = api.client.restore(file, force=force, consent=consent)
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
@@ -185,13 +128,3 @@ async def _restore_here(path: Path, opened: "OpenBackup", force: bool) -> "Resto
         raise Unavailable(f"{error}; run the restore again") from None
     finally:
         await client.close()
-
-
-def _is_a_backup(file: Path) -> bool:
-    """Whether it is a regular file that begins as a backup does, or is empty."""
-    from lowmere.store.backup_file import is_backup
-
-    if not file.is_file():
-        return False
-    with file.open("rb") as old:
-        return is_backup(old.read(128))

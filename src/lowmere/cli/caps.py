@@ -6,10 +6,9 @@ from typing import Annotated, Any
 
 import typer
 
-from lowmere.cli.inputs import FeederId, Insist, Timezone, conclude
-from lowmere.cli.remote import ApiClient
+from lowmere.cli.inputs import FeederId, Insist, Timezone
+from lowmere.cli.remote import ApiClient, as_json
 from lowmere.errors import UserError
-from lowmere.operator.connection import feeder_path, segment
 
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 
@@ -28,11 +27,12 @@ def add_cap(
     insist: Insist = False,
 ) -> None:
     """Lower the cap of a feeder, a branch or one site, now or later."""
-    cap = {"cap_kw": kw, "start": _time(start, "--start", timezone), "end": _time(end, "--end", timezone)}
-    # A replica of the last release refuses these two fields, so they go only if they are needed.
-    target = {"branch_id": branch} | ({"site_id": site} if site else {})
-    target |= {"direction": "export"} if export else {}
-    api.change("POST", f"{feeder_path(feeder)}/caps", cap | target, insist)
+    first, last = _time(start, "--start", timezone), _time(end, "--end", timezone)
+    api.say(
+        api.client.caps.add(
+            feeder, kw, start=first, end=last, branch=branch, site=site, export=export, insist=insist
+        )
+    )
 
 
 @caps.command()
@@ -53,36 +53,14 @@ def load(
     insist: Insist = False,
 ) -> None:
     """Load caps that repeat by day and month, or that have dates. A schedule replaces its target's last."""
-    from lowmere.provision.caps_file import COLUMNS, KNOWN_COLUMNS, REMARKS, read_caps
-    from lowmere.provision.review import InputReview
-    from lowmere.runtime.tables.times import zone_named
-
-    by_feeder = read_caps(file, feeder, zone_named(timezone))
-    (review := InputReview()).columns(file, COLUMNS, (*KNOWN_COLUMNS, *REMARKS), is_strict=True)
-    conclude(review, insist)
-    for request in (each for own in by_feeder.values() for each in own if timezone and "schedule" in each):
-        request["schedule"]["timezone"] = timezone
-
-    def post(feeder_id: str, is_dry_run: bool) -> str:
-        query = f"insist={insist}&dry_run={is_dry_run}".lower()
-        try:
-            done = api.ask("POST", f"{feeder_path(feeder_id)}/caps/load?{query}", by_feeder[feeder_id])
-        except UserError as error:
-            error.args = (f"{file}, feeder {feeder_id}: {error}",)
-            raise
-        return str(done["message"])
-
-    for feeder_id in list(by_feeder)[1:]:  # so that a mistake for any feeder changes none
-        post(feeder_id, is_dry_run=True)
-    message = "\n".join(post(feeder_id, is_dry_run=False) for feeder_id in by_feeder)
-    api.show({"message": message}, message)
+    api.say(api.client.caps.load(file, feeder=feeder, timezone=timezone, insist=insist))
 
 
 @caps.command("list")
 def list_caps(api: ApiClient, feeder: FeederId) -> None:
     """Show the temporary caps that are in force or to come."""
-    found = api.ask("GET", f"{feeder_path(feeder)}/caps")
-    api.show(found, "\n".join(map(_listed, found)) or "There are no temporary caps.")
+    found = api.client.caps.list(feeder)
+    api.show(found, "\n".join(map(_listed, as_json(found))) or "There are no temporary caps.")
 
 
 @caps.command()
@@ -90,7 +68,7 @@ def cancel(
     api: ApiClient, feeder: FeederId, id: Annotated[str, typer.Argument(help="The cap's id.")]
 ) -> None:
     """Cancel a temporary cap or a schedule, by the id that `list` shows."""
-    api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
+    api.say(api.client.caps.cancel(feeder, id))
 
 
 def _listed(cap: dict[str, Any]) -> str:

@@ -1,25 +1,14 @@
 """`lowmere farms`: changing the rosters while rounds run."""
 
-import csv
-import math
-import os
-from collections import Counter
-from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
 from lowmere.cli.inputs import Insist
-from lowmere.cli.remote import ApiClient
+from lowmere.cli.remote import ApiClient, as_json
 from lowmere.core.grid.site import MAIN_TARIFF
-from lowmere.errors import Unavailable, UserError
-from lowmere.operator.connection import UNCHANGED, feeder_path, segment
-from lowmere.runtime.files import writing
-from lowmere.runtime.tables.writing import as_text_cell
-
-BATCH_FARMS = 10_000  # on the feeders that are invited in one change: as many as on the largest one
-MOST_PROCESSES = 8  # that make tokens
+from lowmere.errors import UserError
 
 farms = typer.Typer(name="farms", help="Add, change, invite and revoke farms.", no_args_is_help=True)
 
@@ -42,7 +31,7 @@ INSTALLED = typer.Option(
 @farms.command("list")
 def list_farms(api: ApiClient, feeder: Annotated[str, typer.Option(help="Only this feeder's.")] = "") -> None:
     """Show each farm's figures, standing (new, invited, joined or revoked), software and faults."""
-    listed = api.ask("GET", f"farms?feeder_id={segment(feeder)}")
+    listed = as_json(api.client.farms.list(feeder))
     api.show(listed, "\n".join(map(_line, listed)) or "There are no farms.")
 
 
@@ -66,23 +55,24 @@ def add(
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
-    figures = _figures(
-        share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
+    done = api.client.farms.add(
+        site_id,
+        feeder,
+        branch=branch,
+        share_kw=share_kw,
+        import_kw=import_kw,
+        export_kw=export_kw,
+        battery_kwh=battery_kwh,
+        battery_kw=battery_kw,
+        efficiency=efficiency,
+        wear_per_kwh=wear_per_kwh,
+        backup_kwh=backup_kwh,
+        installed=installed,
+        tariff_id=tariff_id,
+        curtails=curtails,
+        insist=insist,
     )
-    api.change(
-        "POST",
-        "farms",
-        {
-            "site_id": site_id,
-            "feeder_id": feeder,
-            "branch_id": branch,
-            "curtails": curtails,
-            "tariff_id": tariff_id,
-            "installed": installed,
-            **figures,
-        },
-        insist,
-    )
+    api.say(done)
 
 
 @farms.command()
@@ -103,15 +93,22 @@ def change(
     insist: Insist = False,
 ) -> None:
     """Change a farm's share, battery, connection, backup or tariff. A running farm hears of it by itself."""
-    figures = _figures(
-        share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
+    done = api.client.farms.change(
+        site_id,
+        share_kw=share_kw,
+        import_kw=import_kw,
+        export_kw=export_kw,
+        battery_kwh=battery_kwh,
+        battery_kw=battery_kw,
+        efficiency=efficiency,
+        wear_per_kwh=wear_per_kwh,
+        backup_kwh=backup_kwh,
+        installed=installed,
+        tariff_id=tariff_id,
+        curtails=curtails,
+        insist=insist,
     )
-    api.change(
-        "POST",
-        f"farms/{segment(site_id)}",
-        {"curtails": curtails, "tariff_id": tariff_id, "installed": installed, **figures},
-        insist,
-    )
+    api.say(done)
 
 
 @farms.command()
@@ -124,7 +121,7 @@ def overrule(
 
     If the load is real, the cap can then be breached: correct the listing with `farms change` instead.
     """
-    api.change("POST", f"farms/{segment(site_id)}/overrule", {"undo": undo})
+    api.say(api.client.farms.overrule(site_id, undo=undo))
 
 
 @farms.command()
@@ -143,38 +140,13 @@ def invite(
     """Print a token for `lowmere farm join`. It works once, and replaces the farm's earlier token."""
     if bool(site_id) == bool(everyone):
         raise UserError("name one farm, or give --all and a file for the tokens")
-    keys = keys or api.config.parent / "keys"
-    if not everyone:
-        (tokens,) = _invite(api, keys, days, api.ask("GET", f"farms?site_id={segment(site_id)}"), {})
-        api.show({"site_id": site_id, "token": tokens[site_id]}, tokens[site_id])
-        return
-    listed = api.ask("GET", "farms")
-    unjoined = [each for each in listed if each["standing"] in ("new", "invited")]
-    try:
-        everyone.touch(0o600, exist_ok=False)
-    except OSError as error:
-        raise UserError(f"{everyone}: can't be made ({error.strerror})") from None
-    left = {each["site_id"]: each["feeder_id"] for each in unjoined}
-    try:
-        with writing(everyone), everyone.open("w", newline="") as file:
-            rows = csv.writer(file, lineterminator="\n")
-            rows.writerow(("site_id", "token"))
-            for tokens in _invite(api, keys, days, unjoined, Counter(each["feeder_id"] for each in listed)):
-                for name in tokens:
-                    del left[name]
-                rows.writerows((as_text_cell(name), token) for name, token in tokens.items())
-                file.flush()
-    except UserError as error:
-        if len(left) == len(unjoined):
-            everyone.unlink()
-            raise
-        raise Unavailable(
-            f"{len(unjoined) - len(left)} farm(s) were invited, so their earlier tokens are void, and "
-            f"{everyone} was kept. Feeders that are left: {', '.join(sorted(set(left.values())))}. "
-            f"Run this again, into a new file. It stopped because: {str(error).replace(UNCHANGED, '')}"
-        ) from None
-    text = f"{everyone} holds {len(unjoined)} token(s). Give each farm its own, then delete the file."
-    api.show({"invited": len(unjoined), "file": str(everyone)}, text)
+    if everyone:
+        count = api.client.farms.invite_all(everyone, days=days, keys=keys)
+        text = f"{everyone} holds {count} token(s). Give each farm its own, then delete the file."
+        api.show({"invited": count, "file": str(everyone)}, text)
+    else:
+        token = api.client.farms.invite(site_id, days=days, keys=keys)
+        api.show({"site_id": site_id, "token": token}, token)
 
 
 @farms.command()
@@ -186,96 +158,19 @@ def rotate(
     """Have a farm replace its own keys, with no visit. If they are known to be stolen, revoke it instead."""
     if bool(site_id) == everyone:
         raise UserError("name one farm, or give --all")
-    if everyone:
-        api.change("POST", "rotate-farms", {})
-    else:
-        api.change("POST", f"farms/{segment(site_id)}/rotate")
+    api.say(api.client.farms.rotate_all() if everyone else api.client.farms.rotate(site_id))
 
 
 @farms.command()
 def revoke(api: ApiClient, site_id: SiteId) -> None:
     """Shut a farm's keys out for good. It stays on the roster, and is reserved for."""
-    api.change("POST", f"farms/{segment(site_id)}/revoke")
+    api.say(api.client.farms.revoke(site_id))
 
 
 @farms.command()
 def remove(api: ApiClient, site_id: SiteId) -> None:
     """Take a farm that no longer draws from the feeder off its roster. If it still draws, revoke it."""
-    api.change("DELETE", f"farms/{segment(site_id)}")
-
-
-def _invite(
-    api: ApiClient, keys: Path, days: float, listed: list[dict[str, Any]], sizes: Mapping[str, int]
-) -> Iterator[dict[str, str]]:
-    """The tokens of a few feeders at a time, once the cluster knows them. `sizes` count all their farms."""
-    from lowmere.lab.run.pool import process_pool
-    from lowmere.operator.revoked_keys import known_replicas
-    from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
-
-    operator, by_feeder = read_operator_config(api.config), dict[str, list[str]]()
-    inviter = Inviter(keys, operator, known_replicas(api.config, operator))
-    for each in listed:
-        by_feeder.setdefault(each["feeder_id"], []).append(each["site_id"])
-    # Making keys is the slow part, so other processes do it while this one talks to the API.
-    with process_pool(min(len(by_feeder), os.cpu_count() or 1, MOST_PROCESSES) or 1, "fork") as pool:
-        told = api.ask("GET", "invitation-terms") if len(by_feeder) > 1 else {}
-        jobs, noises_kw = {}, {}
-        for feeder_id, site_ids in sorted(by_feeder.items()):
-            terms = told.get(feeder_id) or api.ask("GET", f"{feeder_path(feeder_id)}/invitation-terms")
-            noises_kw[feeder_id] = noise_kw = _least_noise_kw(feeder_id, terms)
-            jobs[feeder_id] = pool.submit(inviter.invite, feeder_id, site_ids, noise_kw, terms["round_s"])
-        for batch in _batches({feeder_id: sizes.get(feeder_id, 0) for feeder_id in jobs}):
-            tokens, public_keys, bodies = dict[str, str](), dict[str, bytes](), {}
-            for feeder_id in batch:
-                made, its_keys = jobs[feeder_id].result()
-                tokens, public_keys = tokens | made, public_keys | its_keys
-                body = {"enrolment_key": inviter.public_key, "keys": its_keys, "life_s": days * 86400}
-                bodies[feeder_id] = body | {"least_noise_kw": noises_kw[feeder_id]}
-            api.ask("POST", "invitations", {"feeders": bodies}, into=bytes)
-            try:
-                note_invitations(keys, public_keys)
-            except OSError as error:  # The earlier tokens are void by now, so these must still be given out.
-                typer.echo(f"The invitations are not noted for `lowmere replicas confirm`: {error}", err=True)
-            yield tokens
-
-
-def _batches(sizes: Mapping[str, int]) -> list[list[str]]:
-    """Feeders to invite together, given their sizes. Every owner reads the store after a change."""
-    from lowmere.core.protocol.joining import MOST_FEEDERS_INVITED
-
-    batches: list[list[str]] = []
-    for feeder_id, size in sizes.items():
-        last = batches[-1] if batches else []
-        if 0 < len(last) < MOST_FEEDERS_INVITED and size + sum(sizes[each] for each in last) <= BATCH_FARMS:
-            last.append(feeder_id)
-        else:
-            batches.append([feeder_id])
-    return batches
-
-
-def _least_noise_kw(feeder_id: str, terms: dict[str, Any]) -> float:
-    """The noise on which a feeder's tokens insist."""
-    from lowmere.core.secagg.noise import noise_for
-
-    noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
-    whose = f"its smallest branch, {branch}, has a cap" if (branch := terms.get("branch_id")) else "a cap"
-    # A replica gave those figures, so the operator, who knows the true ones, must see them.
-    typer.echo(
-        f"Feeder {feeder_id} has rounds of {round_s:g} s, and {whose} of {terms['cap_kw']:g} kW. So its "
-        f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
-        err=True,
-    )
-    return noise_kw
-
-
-def _figures(*values: float | None) -> dict[str, float]:
-    names = ["share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh"]
-    names += ["import_kw", "export_kw", "backup_kwh"]
-    figures = {name: value for name, value in zip(names, values, strict=True) if value is not None}
-    for name, value in figures.items():
-        if not math.isfinite(value):  # JSON would make it null, which means "no change".
-            raise UserError(f"--{name.replace('_', '-')} must be a finite number")
-    return figures
+    api.say(api.client.farms.remove(site_id))
 
 
 def _line(farm: dict[str, Any]) -> str:

@@ -2,16 +2,14 @@
 
 import contextlib
 import math
-from typing import Annotated, get_args
+from typing import Annotated, cast, get_args
 
 import typer
 
 from lowmere.cli.inputs import FeederId, Insist
-from lowmere.cli.operators import bound_tokens
-from lowmere.cli.remote import ApiClient
+from lowmere.cli.remote import ApiClient, as_json
 from lowmere.core.grid.site import Guard
 from lowmere.errors import UserError
-from lowmere.operator.connection import feeder_path, segment
 
 feeders = typer.Typer(
     name="feeders", help="Feeders: their permanent caps, cap checks and live loops.", no_args_is_help=True
@@ -27,7 +25,7 @@ MeterId = Annotated[str, typer.Argument(metavar="METER", help="Its name on that 
 @feeders.command("add")
 def add_feeder(api: ApiClient, feeder: FeederId, cap_kw: CapKw, insist: Insist = False) -> None:
     """Add a feeder with no farms."""
-    api.change("POST", "feeders", {"feeder_id": feeder, "cap_kw": cap_kw}, insist)
+    api.say(api.client.feeders.add(feeder, cap_kw, insist=insist))
 
 
 @feeders.command()
@@ -42,8 +40,7 @@ def set_cap(
     insist: Insist = False,
 ) -> None:
     """Change a feeder's cap for good, at once, if its shares fit. For a temporary cap, see `lowmere caps`."""
-    body = {"cap_kw": cap_kw, "least_noise_kw": least_noise_kw}
-    api.change("POST", f"{feeder_path(feeder)}/nominal-cap", body, insist)
+    api.say(api.client.feeders.set_cap(feeder, cap_kw, least_noise_kw=least_noise_kw, insist=insist))
 
 
 @feeders.command()
@@ -65,14 +62,17 @@ def set_branch(
     insist: Insist = False,
 ) -> None:
     """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""
-    body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
-    api.change("POST", f"{feeder_path(feeder)}/branches", body | {"move": True} if move else body, insist)
+    api.say(
+        api.client.feeders.set_branch(
+            feeder, branch, cap_kw, sites, firm_cap_kw=firm_cap_kw, move=move, insist=insist
+        )
+    )
 
 
 @feeders.command()
 def remove_branch(api: ApiClient, feeder: FeederId, branch: BranchId) -> None:
     """Stop holding a branch's cap. Its farms stay on the feeder."""
-    api.change("DELETE", f"{feeder_path(feeder)}/branches/{segment(branch)}")
+    api.say(api.client.feeders.remove_branch(feeder, branch))
 
 
 @feeders.command()
@@ -88,13 +88,13 @@ def set_export_cap(
         cap_kw = float(kw)
     if cap_kw is not None and not math.isfinite(cap_kw):
         raise UserError(f"KW is {kw!r}, but must be a finite number, or `none`")
-    api.change("POST", f"{feeder_path(feeder)}/export-cap", {"export_cap_kw": cap_kw}, insist)
+    api.say(api.client.feeders.set_export_cap(feeder, cap_kw, insist=insist))
 
 
 @feeders.command()
 def show_constraints(api: ApiClient, feeder: FeederId) -> None:
     """Show a feeder's branches and its export cap. `lowmere status` says which of them binds."""
-    found = api.ask("GET", f"{feeder_path(feeder)}/constraints")
+    found = as_json(api.client.feeders.show_constraints(feeder))
     line = "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)"
     export = "{export_cap_kw:g} kW; with no signal, farms may export {export_share:.0%} of their export_kw"
     export += ", dealt to the branches first" * bool(found["branches"])
@@ -119,10 +119,7 @@ def set_loop(
     ] = None,
 ) -> None:
     """Set whether a feeder's signal goes by its meters or by the farms' sum, or its batteries' delay."""
-    if response_s is not None and not math.isfinite(response_s):
-        raise UserError(f"--response-s is {response_s}, but must be a finite number")
-    body = {"metered": metered, "meters": meters, "response_s": response_s}
-    api.change("POST", f"{feeder_path(feeder)}/loop", body)
+    api.say(api.client.feeders.set_loop(feeder, metered=metered, meters=meters, response_s=response_s))
 
 
 @feeders.command()
@@ -160,22 +157,26 @@ def set_check(
     insist: Insist = False,
 ) -> None:
     """Set what a feeder's cap check must withstand, and what it may assume. It holds from the next round."""
-    body = {"safety": safety, "design_rise": design_rise, "design_shift_h": design_shift_h}
-    body |= {"firm_cap_kw": firm_cap_kw, "uninstalled_peak_kw": uninstalled_peak_kw, "losses": losses}
-    for name, value in body.items():
-        if value is not None and not math.isfinite(value):  # JSON would make it null: "no change".
-            raise UserError(f"--{name.replace('_', '-')} is {value}, but must be a finite number")
     if guard not in (None, *get_args(Guard)):
         raise UserError(f"--guard is {guard!r}, but must be {' or '.join(get_args(Guard))}")
-    api.change("POST", f"{feeder_path(feeder)}/check-settings", {**body, "guard": guard}, insist)
+    done = api.client.feeders.set_check(
+        feeder,
+        safety=safety,
+        design_rise=design_rise,
+        design_shift_h=design_shift_h,
+        firm_cap_kw=firm_cap_kw,
+        uninstalled_peak_kw=uninstalled_peak_kw,
+        losses=losses,
+        guard=cast(Guard | None, guard),
+        insist=insist,
+    )
+    api.say(done)
 
 
 @feeders.command()
 def show_check(api: ApiClient, feeder: FeederId) -> None:
     """Show the settings of a feeder's cap check."""
-    from lowmere.replica.api.check_settings import CheckSettings
-
-    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings", into=CheckSettings)
+    found = api.client.feeders.show_check(feeder)
     lines = [
         f"safety: {found.safety:g} times the design rise",
         f"design event: demand rises by {found.design_rise:.0%}, "
@@ -206,34 +207,13 @@ def add_meter(
     branch: Annotated[str, typer.Option(help="The branch that it measures, if not the whole feeder.")] = "",
 ) -> None:
     """Print a token for `lowmere meter join`. Once a feeder has two meters, they steer it."""
-    from lowmere.core.protocol.joining import MeterToken
-    from lowmere.operator.revoked_keys import known_replicas
-    from lowmere.provision.operator import read_operator_config, trusted_der
-
-    path = f"{feeder_path(feeder)}/meters"
-    body = {"meter_id": meter_id, "posts_to_api": posts_to_api, "life_s": days * 86400, "branch_id": branch}
-    added, operator = api.ask("POST", path, body), read_operator_config(api.config)
-    made: dict[str, object] = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
-    if added["turned_on"]:
-        typer.echo(f"Feeder {feeder} is now metered.", err=True)
-    if added["note"]:
-        typer.echo(f"Add a second meter. {added['note']}" if added["is_too_few"] else added["note"], err=True)
+    made = api.client.meters.add(feeder, meter_id, posts_to_api=posts_to_api, days=days, branch=branch)
     if posts_to_api:
-        made["token"] = added["secret"]
-        made["urls"] = urls = [
-            f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas
-        ]
-        typer.echo("Post readings to any of:\n  " + "\n  ".join(urls), err=True)
-        with contextlib.suppress(UserError):  # The token is shown only this once, so nothing may stop that.
-            made["tokens"] = bound = bound_tokens(api, added["secret"])
-            lines = "".join(f"\n  {name}  {token}" for name, token in bound.items())
+        typer.echo("Post readings to any of:\n  " + "\n  ".join(made.urls), err=True)
+        if lines := "".join(f"\n  {name}  {token}" for name, token in made.tokens.items()):
             typer.echo(f"Send each replica its own token:{lines}", err=True)
         typer.echo("Keep this one only for `lowmere tokens --stdin`:", err=True)
-    else:
-        known = known_replicas(api.config, operator)
-        token = MeterToken(feeder, meter_id, added["secret"], operator.replicas, trusted_der(operator), known)
-        made["token"] = token.text()
-    api.show(made, str(made["token"]))
+    api.show(made, made.token)
 
 
 @meters.command("list")
@@ -241,7 +221,7 @@ def list_meters(
     api: ApiClient, feeder: Annotated[str, typer.Option(help="Only this feeder's.")] = ""
 ) -> None:
     """Show each feeder's loop settings, and its meters' standing. For their readings, see `status`."""
-    listed = api.ask("GET", f"meters?feeder_id={segment(feeder)}")
+    listed = as_json(api.client.meters.list(feeder))
     lines = []
     for each in listed:
         loop = f"metered, response {each['response_s']:g} s, goes by {each['goes_by']} meter(s)"
@@ -257,4 +237,4 @@ def list_meters(
 @meters.command()
 def revoke(api: ApiClient, feeder: FeederId, meter_id: MeterId) -> None:
     """Shut a meter's key or token out for good, and cut its connections."""
-    api.change("POST", f"{feeder_path(feeder)}/meters/{segment(meter_id)}/revoke")
+    api.say(api.client.meters.revoke(feeder, meter_id))

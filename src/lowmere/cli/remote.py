@@ -1,10 +1,8 @@
 """What the commands that ask the operator's API share: their options, and how they print."""
 
-import contextlib
-import fcntl
 import functools
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,7 +10,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from lowmere.operator.connection import Connection
+from lowmere.operator import Client
 
 OperatorToml = Annotated[
     Path, typer.Option("--config", envvar="LOWMERE_OPERATOR", help="Your operator.toml.", dir_okay=False)
@@ -29,21 +27,16 @@ class ApiClient:
     json: bool = False
 
     @property
-    def connection(self) -> Connection:
+    def client(self) -> Client:
         """One whose side remarks go to stderr."""
-        return Connection(self.config, functools.partial(typer.echo, err=True))
-
-    def ask(self, method: str, path: str, body: object = None, into: Any = Any, **choice: Any) -> Any:
-        """See `Connection.ask`."""
-        return self.connection.ask(method, path, body, into, **choice)
+        return Client(self.config, complain)
 
     def show(self, result: Any, text: str) -> None:
         """Prints the result as JSON if that was asked for, and else the text."""
         show(result, self.json, text)
 
-    def change(self, method: str, path: str, body: object = None, insist: bool = False) -> None:
-        """Makes a change, and prints the sentence that the API answers with."""
-        message = self.connection.change(method, path, body, insist)
+    def say(self, message: str) -> None:
+        """Prints the sentence that the API answered a change with."""
         self.show({"message": message}, message)
 
 
@@ -62,31 +55,16 @@ def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
     return run
 
 
-@contextlib.contextmanager
-def changing_folder(config: Path) -> Iterator[None]:
-    """Waits until no other command is changing the co-op's folder. Each replica list must follow the last."""
-    with contextlib.ExitStack() as stack:
-        with contextlib.suppress(OSError):  # The command says what is wrong with the folder.
-            lock = stack.enter_context((config.parent / "keys/lock").open("a"))
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                typer.echo("Waiting for another command that is changing the co-op's folder.", err=True)
-                fcntl.flock(lock, fcntl.LOCK_EX)
-        yield
-
-
-def one_at_a_time(command: Callable[..., None]) -> Callable[..., None]:
-    """The command, run inside `changing_folder`."""
-
-    @functools.wraps(command)
-    def run(api: ApiClient, *given: Any, **named: Any) -> None:
-        with changing_folder(api.config):
-            command(api, *given, **named)
-
-    return run
-
-
 def show(result: Any, json: bool, text: str) -> None:
     """Prints the result as JSON if `json` is set, and else the text."""
     typer.echo(msgspec.json.encode(result) if json else text)
+
+
+def complain(text: str) -> None:
+    """Prints a side remark, apart from the result."""
+    typer.echo(text, err=True)
+
+
+def as_json(answer: object) -> Any:
+    """An answer as the dicts, lists and texts that `--json` shows."""
+    return msgspec.to_builtins(answer)

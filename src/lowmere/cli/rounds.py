@@ -1,17 +1,12 @@
 """`lowmere rounds` and `lowmere why`, and the operator's overrides: pause, to-share, resume and go-back."""
 
-import time
-from datetime import UTC, datetime
 from typing import Annotated, Any
 
-import msgspec
 import typer
 
 from lowmere.cli.inputs import FeederId
-from lowmere.cli.remote import ApiClient, one_at_a_time
+from lowmere.cli.remote import ApiClient, as_json
 from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
-from lowmere.errors import UserError
-from lowmere.operator.connection import feeder_path, segment
 
 OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
 
@@ -20,7 +15,7 @@ def rounds(
     api: ApiClient, feeder: FeederId, last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24
 ) -> None:
     """Show how a feeder's latest rounds ended, newest first."""
-    found = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit={last}&waiting=true")
+    found = as_json(api.client.rounds(feeder, last))
     lines = [
         f"{each['round']:>6}  {each['start'][:19]}Z  {each['outcome']:<9}  {each['version']:>7}  "
         f"{each['updates_counted']:>7}  {each['sites_checked']:>7}  {each['named_farms']:>5}  "
@@ -46,12 +41,7 @@ def why(
     Exits with 1 if it was refused, or has no majority's signatures.
     """
     slot = None if at is None else slot_at(at)
-    if round is None:
-        latest = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit=1&waiting=true")
-        if not latest:
-            raise UserError(f"no round of {feeder} has been decided yet")
-        round = latest[0]["round"]
-    found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}?waiting=true&branch_id={segment(branch)}")
+    found = as_json(api.client.why(feeder, round, branch))
     api.show(found, "\n".join([*_explanation(found, slot), *([] if branch else _advice(api, feeder))]))
     raise typer.Exit(int(found["outcome"] != "published"))
 
@@ -86,55 +76,35 @@ def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
 
 def _advice(api: ApiClient, feeder: str) -> list[str]:
     """What two meters would free. It goes by the present roster, not by the round's."""
-    from lowmere.replica.monitoring.room import UnseenRoom
-
-    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings")["unseen"]
-    room = found and msgspec.convert(found, UnseenRoom)
+    room = api.client.feeders.show_check(feeder).unseen
     return ["", f"While the live sum steers, reserves now take {room.in_words()}."] if room else []
 
 
 def pause(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
-    api.change("POST", "pause", {"feeder_id": feeder})
+    api.say(api.client.pause(feeder))
 
 
 def to_share(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Hold every connected farm to its share of the cap, until `resume`."""
-    api.change("POST", "to-share", {"feeder_id": feeder})
+    api.say(api.client.to_share(feeder))
 
 
 def resume(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Undo `pause` and `to-share`."""
-    api.change("POST", "resume", {"feeder_id": feeder})
+    api.say(api.client.resume(feeder))
 
 
 def confirm_clock(api: ApiClient) -> None:
     """Vouch for the replicas' clocks, if rounds are held for them. They must agree with this machine's."""
-    now = datetime.fromtimestamp(time.time(), UTC)
-    api.change("POST", "confirm-clock", {"now": now.isoformat()})
+    api.say(api.client.confirm_clock())
 
 
-@one_at_a_time
 def skip_rounds(
     api: ApiClient, yes: Annotated[bool, typer.Option("--yes", help="Don't ask.")] = False
 ) -> None:
     """Go on after wrong clocks have published a version in the future. Run it in the co-op's folder."""
-    from lowmere.core.grid.time import Timetable
-    from lowmere.provision.replicas import CoopFolder
-    from lowmere.runtime.pki.replica_list_cache import list_as_text, list_from_text
-
-    coop = CoopFolder(api.config)
-    coop.adopt(list_from_text(api.ask("GET", "replicas")["replica_list"]))
-    used = api.ask("GET", "skip-rounds")
-    timetable, last = Timetable(used["epoch_s"], used["round_s"]), used["last_round"]
-    if last <= timetable.latest_round(time.time()) + 1:  # A restore holds the next.
-        raise UserError(f"the last round, {last}, is not in the future by this machine's clock")
-    question = f"Skip from round {timetable.round_at(time.time())} past round {last}? It can't be undone."
-    if not yes:
-        typer.confirm(question, abort=True, err=True)
-    signed, now = coop.lists.skip(last, timetable, time.time()), datetime.fromtimestamp(time.time(), UTC)
-    api.change("POST", "skip-rounds", {"now": now.isoformat(), "replica_list": list_as_text(signed)})
-    coop.adopt(signed)
+    api.say(api.client.skip_rounds(lambda question: yes or typer.confirm(question, abort=True, err=True)))
 
 
 def go_back(
@@ -144,4 +114,4 @@ def go_back(
     pause: Annotated[bool, typer.Option("--pause", help="Publish nothing after it.")] = False,
 ) -> None:
     """Give the next version an earlier one's parameters. Its allowance is checked afresh."""
-    api.change("POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})
+    api.say(api.client.go_back(feeder, version, pause=pause))

@@ -3,14 +3,12 @@
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
 from lowmere.cli.remote import ApiClient
-from lowmere.errors import Unavailable, UserError
-from lowmere.operator.connection import NoQuorum, feeder_path
+from lowmere.errors import UserError
 from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
 
 if TYPE_CHECKING:
@@ -37,32 +35,18 @@ def status(
     Exits with 0 if all is well, 1 for an alarm or a flow over its cap, and 3 if rounds don't run.
     With --feeder, it also exits with 1 while any of its farms runs other software than the replicas.
     """
-    from lowmere.replica.monitoring.health import FeederDetail
-
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
-    health = _examine(replica) if replica else _ask(api)
+    health = _examine(replica) if replica else api.client.status()
     needs_attention = bool(health.alarms) or any(each.is_over_cap for each in health.feeders)
     if feeder:
-        detail = api.ask("GET", feeder_path(feeder), into=FeederDetail)
+        detail = api.client.feeder_status(feeder)
         lines = [*_reasons(health), *_detail_lines(detail, health.is_charging_held)]
         api.show(detail, "\n".join(lines))
         needs_attention |= bool(detail.other_software)
     else:
         api.show(health, "\n".join(_lines(health)))
     raise typer.Exit(3 if not health.running else 1 if needs_attention else 0)
-
-
-def _ask(api: ApiClient) -> Any:
-    """The cluster's `Health`. A replica that is cut off sees no quorum, so its answer is the last resort."""
-    from lowmere.replica.monitoring.health import Health
-
-    try:
-        return api.ask("GET", "status", into=Health, is_patient=False)
-    except NoQuorum as error:
-        return msgspec.convert(error.outage["health"], Health)
-    except Unavailable as error:
-        raise Unavailable(f"{error}\nOn a replica's machine, try `lowmere status replica.toml`.") from None
 
 
 def _examine(replica: Path) -> "Health":

@@ -6,7 +6,7 @@ import logging
 import math
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -55,6 +55,15 @@ class Connection:
     def ask(self, method: str, path: str, body: object = None, into: Any = Any, **choice: Any) -> Any:
         """The decoded answer. `choice` is any of the options of the function `ask`."""
         return ask(self.config, method, f"/api/v1/{path}", body, into=into, **choice)
+
+    def get(self, path: str, into: type[T], **choice: Any) -> T:
+        """The answer to a GET, as that type."""
+        return ask(self.config, "GET", f"/api/v1/{path}", None, into=into, **choice)
+
+    def warn(self, warnings: Iterable[str]) -> None:
+        """Tells of each as a warning."""
+        for each in warnings:
+            self.tell(f"Warning: {each}")
 
     def change(self, method: str, path: str, body: object = None, insist: bool = False) -> str:
         """Makes a change, and returns the sentence that the API answers with."""
@@ -144,6 +153,13 @@ def _first_answer(
             message = "\n  ".join([f"no replica could answer{UNCHANGED}.", *failures])
             raise NoQuorum(message, outage) if outage else Unavailable(message)
         time.sleep(AGAIN_S)
+
+
+class Calls:
+    """A group of the client's calls."""
+
+    def __init__(self, api: Connection) -> None:
+        self._api = api
 
 
 def segment(name: str) -> str:

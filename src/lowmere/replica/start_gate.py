@@ -26,7 +26,7 @@ from lowmere.runtime.clock import Clock
 from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
-from lowmere.store.audit import AuditKind
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.backup import Backup
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.divergence import (

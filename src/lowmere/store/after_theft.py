@@ -16,7 +16,8 @@ from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.core.protocol.replica_list import ReplicaList, verify_list
 from lowmere.errors import UserError
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, change
+from lowmere.store.audit import AuditEvent, change
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.backup import Backup
 from lowmere.store.client import Client, Put, RevisionIs
 from lowmere.store.credentials import (
@@ -25,13 +26,13 @@ from lowmere.store.credentials import (
     Enrolment,
     KeyClaim,
     MeterEnrolment,
-    Operator,
     Register,
     new_operator,
     read_operators,
     token_sha256,
 )
 from lowmere.store.layout import FeederKeys
+from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import RecoveryMarker
 
 SHUT_OUT_METER = MeterEnrolment(key=b"", revoked=True)  # Nothing shows whose key or token a meter's was.

@@ -5,7 +5,6 @@ import hashlib
 import secrets
 import time
 from collections.abc import Sequence
-from enum import StrEnum, auto
 from typing import ClassVar, NamedTuple
 
 from msgspec import Struct, to_builtins
@@ -14,6 +13,7 @@ from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import (
     Client,
     Condition,
@@ -33,34 +33,6 @@ MOST_SEGMENTS = 100  # hold far more entries than may be asked for
 TRIES = 4  # enough to outlast an election
 DEADLINE_S = 4.0
 BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh heartbeats, when the stored ones outvote this machine's clock
-
-
-class AuditKind(StrEnum):
-    """The type of a change. Programs go by this, and never by an entry's words."""
-
-    FARM_ADDED = auto()  # Its target is FEEDER/FARM.
-    FARM_CHANGED = auto()
-    FARM_REMOVED = auto()
-    FEEDER = auto()
-    NOMINAL_CAP = auto()
-    CAP = auto()
-    CAP_CANCELLED = auto()
-    TARIFF = auto()
-    PAUSE = auto()
-    TO_SHARE = auto()
-    RESUME = auto()
-    GO_BACK = auto()
-    INVITATION = auto()
-    JOIN = auto()
-    REVOCATION = auto()
-    LOGIN = auto()
-    LOGIN_REMOVED = auto()
-    REPLICA = auto()
-    SHARE_FREED = auto()
-    RESTORE_BEGUN = auto()
-    RESTORE = auto()
-    RECOVERY = auto()
-    OTHER = auto()
 
 
 class AuditEvent(NamedTuple):

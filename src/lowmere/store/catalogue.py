@@ -20,7 +20,8 @@ from lowmere.core.protocol.settings import Prices, Settings
 from lowmere.store import layout
 from lowmere.store.batching import MOST_TOGETHER
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
-from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
+from lowmere.store.credentials import NEW, MeterEnrolment, Meters, put_enrolments
+from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.upgrade import OPEN_GATE
 

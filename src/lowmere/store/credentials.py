@@ -8,7 +8,7 @@ digests are stored.
 import hashlib
 from dataclasses import dataclass
 from functools import cached_property
-from typing import ClassVar, Literal
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -23,6 +23,7 @@ from lowmere.runtime.pki.tokens import can_be_bound, holder_of, is_bound, new_to
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys
+from lowmere.store.logins import Operator, Role
 
 # A farm that has heard nothing for FALLBACK_LIFE never charges. The hour more is for clocks that differ.
 SHARE_RELEASE_S = FALLBACK_LIFE * INTERVAL_S + 3600
@@ -201,17 +202,6 @@ async def read_meters(client: Client, feeder_id: str, deadline_s: float | None =
 def meters_in(feeder_id: str, items: list[Item]) -> Meters:
     """The meters that a read of their key found."""
     return Meters(feeder_id, value_of(items, dict[str, MeterEnrolment], {}), revision_of(items))
-
-
-Role = Literal["viewer", "operator"]
-
-
-class Operator(Struct, frozen=True):
-    """One login to the operator's API and page."""
-
-    name: str
-    role: Role
-    token_sha256: str  # see `login_digest`
 
 
 def new_operator(name: str, role: Role) -> tuple[Operator, str]:

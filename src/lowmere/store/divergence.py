@@ -17,7 +17,8 @@ from lowmere.runtime.files import replacing
 from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
 from lowmere.store.archiver import expired, in_range_of, numbers_in
-from lowmere.store.audit import AuditKind, CapsEntry
+from lowmere.store.audit import CapsEntry
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.backup import Backup, awaits_votes, per_feeder
 from lowmere.store.draws import KEPT_DAYS, Draws
 from lowmere.store.feeder_log import Tip, last_outcome

@@ -13,7 +13,8 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.errors import Unavailable
 from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, change
+from lowmere.store.audit import AuditEvent, change
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, unchanged, under, value_of
 from lowmere.store.credentials import SHARE_RELEASE_S
 

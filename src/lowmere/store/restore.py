@@ -13,7 +13,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import pack
@@ -26,7 +25,8 @@ from lowmere.core.protocol.settings import Prices
 from lowmere.errors import Unavailable, UserError
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, CapsEntry, cap_id, change
+from lowmere.store.audit import AuditEvent, CapsEntry, cap_id, change
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.backup import HISTORY, Backup, awaiting_votes, per_feeder, read_store
 from lowmere.store.client import (
     Client,
@@ -52,6 +52,7 @@ from lowmere.store.divergence import (
 from lowmere.store.feeder_log import evidence_in, last_outcome
 from lowmere.store.pages import DEADLINE_S, read_span
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
+from lowmere.store.restored import Restored
 from lowmere.store.segments import AUDIT, Source, index_from
 from lowmere.store.versions import digests_in
 
@@ -66,19 +67,6 @@ NEVER_DELETED = (
 )
 BATCH_KEYS, BATCH_BYTES = 1000, 2 * 2**20
 TRIES = 10  # enough to outlast an election
-
-
-class Restored(Struct, frozen=True):
-    """What a restore did, and when rounds go on."""
-
-    taken: datetime
-    whole: bool  # The store had lost changes, so rosters, logins and orders are the backup's too.
-    keys_written: int
-    first_round: int  # that can't have begun before the restore
-    resumes: datetime  # when that round starts
-    awaits_review: bool = False  # None does before `lowmere replicas confirm`.
-    skips_rounds: bool = True  # None before it is run, since the store may have lost some.
-    token: str = ""  # of a new operator, where `--replica` could bring back none of the backup's logins
 
 
 class StoreChanged(UserError):

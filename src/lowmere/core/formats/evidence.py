@@ -7,8 +7,9 @@ from msgspec.structs import asdict, astuple
 
 from lowmere.core.formats.outcomes import Limits, converted_policy, with_fields
 from lowmere.core.grid.arrays import unpack
+from lowmere.core.limits.explained import Breakdown
 from lowmere.core.limits.inequality import TermWords
-from lowmere.core.protocol.breakdown import Breakdown, StoredCheck, Wording, breakdowns, broken_down
+from lowmere.core.protocol.breakdown import StoredCheck, Wording, breakdowns, broken_down
 from lowmere.core.protocol.codec import converts, decode
 from lowmere.core.protocol.records import Evidence, FixedLadderEvidence
 

@@ -15,12 +15,13 @@ A slot in which nothing is allowed has only the awards' first four terms. If the
 over the cap, and the round is refused.
 """
 
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
 from lowmere.core.grid.site import DAY
+from lowmere.core.limits.explained import Part
 
 _NONE = np.zeros(DAY)
 
@@ -61,9 +62,6 @@ class Terms(NamedTuple):
     def from_stored(cls, stored: dict[str, bytes]) -> "Terms":
         """The terms that `stored` packed. One that only an earlier release had is left out."""
         return cls(**{name: unpack(stored[name]) for name in cls._fields if name in stored})
-
-
-Part = Literal["summed", "reserve", "margin"]
 
 
 class TermWords(NamedTuple):

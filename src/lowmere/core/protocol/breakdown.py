@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping
 from functools import singledispatch
 from typing import NamedTuple
 
-from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
@@ -12,7 +11,8 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.limits.bids import price_at
 from lowmere.core.limits.check import CapResult, CheckResult
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits, expected_price
-from lowmere.core.limits.inequality import TERM_WORDS, Part, Terms, TermWords
+from lowmere.core.limits.explained import Breakdown, Part, Term
+from lowmere.core.limits.inequality import TERM_WORDS, Terms, TermWords
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.records import Evidence, FixedLadderEvidence
 
@@ -26,39 +26,6 @@ _AWARDS = (
     "An award holds only with a fresh grant. Where there is a price, farms are awarded what they bid at it. "
     "Later quarter-hours are left for later rounds to sell, so they show load alone."
 )
-
-
-class Term(Struct, frozen=True):
-    """One term of the inequality."""
-
-    name: str
-    part: Part
-    label: str
-    meaning: str
-    kw: list[float]  # by slot
-
-
-class Breakdown(Struct, frozen=True):
-    """One allowance and its check. Lists are by slot, and each figure in kW is rounded to 0.1 by itself.
-
-    The total is the summed term, plus the reserve, plus the margin.
-    """
-
-    title: str
-    note: str  # what this allowance is
-    allowance: list[float | None]  # None: no charging
-    allowance_unit: str
-    price: list[float | None]  # of congestion, as a part of the mean import price; None: no bids were sold
-    terms: list[Term]
-    reserve_kw: list[float]  # the sum of the reserve's terms
-    margin_kw: list[float]
-    margin_rule: str  # how the margin follows from its terms
-    total_kw: list[float]
-    spare_kw: list[float]  # the cap less the total
-    why: tuple[str, ...] = ("",) * DAY  # a few sentences, where it allows no charging from the grid
-    # There the total leaves out the guard and an unannounced cut. This is the spare once they are counted.
-    spare_to_charge_kw: tuple[float | None, ...] = (None,) * DAY
-    worst_day: "Breakdown | None" = None  # the check that closed those slots, with no battery charging
 
 
 class Wording(NamedTuple):

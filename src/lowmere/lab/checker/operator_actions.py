@@ -11,7 +11,7 @@ from typing import NamedTuple
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.operated_caps import is_about
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
-from lowmere.store.audit import AuditKind
+from lowmere.store.audit_kind import AuditKind
 
 # These bound what a battery was told at a step.
 OF_COMMANDS = {

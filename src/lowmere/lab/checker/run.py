@@ -41,7 +41,7 @@ from lowmere.lab.run.history import (
     Synchronised,
     read_with_holes,
 )
-from lowmere.lab.run.pool import process_pool
+from lowmere.runtime.pool import process_pool
 
 RECORDED = ~(Events.COMMITS | Events.CALM | Events.CALLS)  # the events that a run folder has
 

@@ -18,7 +18,7 @@ from lowmere.core.grid.plausibility import when
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.farm.meter_files.means import read_meter_file, tell_apart
 from lowmere.farm.meter_files.rows import ImportOptions
-from lowmere.lab.run.pool import process_pool
+from lowmere.runtime.pool import process_pool
 from lowmere.runtime.tables.cells import BadInput, Row
 
 MANY_GAPS = 0.05  # of a farm's quarter-hours

@@ -23,9 +23,9 @@ from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import score
 from lowmere.lab.run.accounting import Accounting
-from lowmere.lab.run.pool import process_pool
 from lowmere.lab.run.scenario import check_request
 from lowmere.lab.study.study import Study, StudyOptions
+from lowmere.runtime.pool import process_pool
 from lowmere.runtime.tables.writing import write_csv
 
 ALONE = "planning alone"

@@ -14,7 +14,8 @@ from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import CapChange, Fleet
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.lab.run.store_records import Layout, OperatorActionLog
-from lowmere.store.audit import AuditEntry, AuditKind
+from lowmere.store.audit import AuditEntry
+from lowmere.store.audit_kind import AuditKind
 
 _SPAN = re.compile(
     r" kW(?P<export> of export)?(?: on (?P<kind>branch|site) .+)?"

@@ -14,9 +14,10 @@ from lowmere.store.after_theft import for_review
 from lowmere.store.backup import Backup, pack, read_store
 from lowmere.store.backup_file import parts_of, read_backup
 from lowmere.store.client import Get, NoneNewer, under
-from lowmere.store.credentials import Operator
+from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.restore import TURNED_BACK, Restored, StoreChanged, check_cluster, restore
+from lowmere.store.restore import TURNED_BACK, StoreChanged, check_cluster, restore
+from lowmere.store.restored import Restored
 from lowmere.store.segments import segments_in
 from lowmere.store.votes import VOTE_S
 

@@ -3,18 +3,16 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
-from datetime import datetime
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
 from lowmere.core.grid.time import MAX_SKEW_S, time_at
 from lowmere.core.protocol.caps import TemporaryCap, target_problem
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
+from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
@@ -32,7 +30,8 @@ from lowmere.replica.ownership.clock_guard import is_in_the_future
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, cap_id
+from lowmere.store.audit import AuditEvent, cap_id
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Item, Put, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
@@ -41,20 +40,6 @@ from lowmere.store.upgrade import is_upgraded
 routes = Routes(use_the_clock=True)
 MOST_IN_WORDS = 3
 MOST_STORED = 5000  # caps and periods of schedules, on one feeder
-
-
-class ListedCap(Struct, frozen=True):
-    """A temporary cap, with the id by which to cancel it."""
-
-    id: str
-    cap_kw: float
-    start: datetime
-    end: datetime | None
-    event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
-    branch_id: str = ""  # empty for the whole feeder, or for one site
-    site_id: str = ""
-    direction: Direction = "import"
-    schedule: CapSchedule | None = None  # If it has one, `cap_kw` is the lowest in that.
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")

@@ -1,37 +1,21 @@
 """What the operator tells a feeder's cap check: how careful to be, and what it may assume."""
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import check_setting_doubts
 from lowmere.core.grid.site import Amount, DesignRise, DesignShift, Guard, Losses, Safety
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.records import Head
+from lowmere.replica.answers.feeders import CheckSettings
 from lowmere.replica.api.feeders import register_of
 from lowmere.replica.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
-from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.roster_room import unseen_room
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Put, value_of
 from lowmere.store.layout import FeederKeys
 
 routes = Routes()
-
-
-class CheckSettings(Struct, frozen=True):
-    """The settings in force, stated or not."""
-
-    safety: float  # multiplies the design rise
-    design_rise: float  # of all farms' demand, as a fraction
-    design_shift_h: float  # of all farms' routines
-    firm_cap_kw: float  # Cut-off farms' fallback is sized to fit under a temporary cap this low.
-    is_firm_cap_stated: bool  # If not, it is 0.
-    uninstalled_sites: int
-    uninstalled_peak_kw: float  # of their summed load
-    is_peak_stated: bool  # If not, it is the sum of their connections.
-    losses: float  # as a part of the farms' summed draw
-    guard: Guard
-    unseen: UnseenRoom | None  # the room that these settings take; None with two meters
 
 
 class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True):

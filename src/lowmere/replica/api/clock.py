@@ -22,7 +22,8 @@ from lowmere.replica.ownership.clock_guard import is_confirmed, is_in_the_future
 from lowmere.replica.ownership.heartbeat import WrongClock
 from lowmere.runtime.clock import duration_in_words
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Get, Item, Put, under
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in

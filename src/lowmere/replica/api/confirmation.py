@@ -22,7 +22,8 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.price_book import TariffTerms
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.settings import Prices, Settings
-from lowmere.replica.api.caps import ListedCap, shown_caps
+from lowmere.replica.answers.caps import ListedCap
+from lowmere.replica.api.caps import shown_caps
 from lowmere.replica.api.feeders import read_settings, read_sizes, register_of
 from lowmere.replica.api.login import shown_digest
 from lowmere.replica.api.replicas import offered_list
@@ -34,18 +35,11 @@ from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap,
 from lowmere.store.audit import AuditEvent
 from lowmere.store.catalogue import terms_in
 from lowmere.store.client import Client, Delete, Get, Put, under, value_of
-from lowmere.store.credentials import (
-    NEW,
-    KeyClaim,
-    Operator,
-    login_digest,
-    put_enrolments,
-    read_meters,
-    read_operators,
-)
+from lowmere.store.credentials import NEW, KeyClaim, login_digest, put_enrolments, read_meters, read_operators
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Tip, last_outcome, overrides_in
 from lowmere.store.latest_keys import read_undisputed_claims
+from lowmere.store.logins import Operator
 from lowmere.store.pages import read_span
 from lowmere.store.recovery_marker import first_unused_round, marker_in
 from lowmere.store.segments import index_from, segments_in, series_of

@@ -9,14 +9,17 @@ from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
 from lowmere.core.grid.site import Amount, Branch, Feeder, checked_id
 from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import unsummed_warning
+from lowmere.replica.answers.farms import CapKw
+from lowmere.replica.answers.feeders import ListedBranch, ListedConstraints
 from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.check_settings import refuse_a_firm_cap_above
-from lowmere.replica.api.farms import CapKw, must_be_held
+from lowmere.replica.api.farms import must_be_held
 from lowmere.replica.api.feeders import put_roster, register_of
 from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Put
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
 
@@ -34,23 +37,6 @@ class BranchChange(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         checked_id(self.branch_id)
-
-
-class ListedBranch(Struct, frozen=True):
-    """A branch, with its nominal cap and how many sites are on it."""
-
-    branch_id: str
-    cap_kw: float
-    firm_cap_kw: float
-    sites: int
-
-
-class ListedConstraints(Struct, frozen=True):
-    """What binds a feeder besides its own cap."""
-
-    branches: list[ListedBranch]
-    export_cap_kw: float | None
-    export_share: float | None  # of their export connections, that farms may use with no signal, on average
 
 
 class NewExportCap(Struct, frozen=True, forbid_unknown_fields=True):

@@ -28,7 +28,8 @@ from lowmere.replica.ownership.heartbeat import (
 from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import exchange_replica_list
 from lowmere.store.client import Put, StoreUnavailable, under, value_of
 from lowmere.store.credentials import Enrolment, KeyClaim, MeterEnrolment, Register

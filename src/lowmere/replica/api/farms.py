@@ -2,15 +2,13 @@
 
 import math
 from datetime import UTC, datetime
-from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, new_cap_doubts, site_doubts
 from lowmere.core.grid.site import (
     MAIN_TARIFF,
-    MAX_AMOUNT,
     Amount,
     Battery,
     Efficiency,
@@ -24,6 +22,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
+from lowmere.replica.answers.farms import CapKw, EnrolmentStatus, FarmRow, ListedFarm
 from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.feeders import home_of, put_roster, read_sizes, register_of
 from lowmere.replica.api.routes import (
@@ -39,7 +38,8 @@ from lowmere.replica.api.tariff import unknown_tariff_doubts
 from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Delete, Put
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
 
@@ -50,64 +50,14 @@ NEEDS_THE_INSTALLER = (
     "so its installer may have to change that too."
 )
 SUM_ERROR_KW = 1e-8  # of adding floats
-CapKw = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
-EnrolmentStatus = Literal["new", "invited", "joined", "revoked"]
 
 
-class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
+class NewFarm(FarmRow, frozen=True, forbid_unknown_fields=True):
     """A farm to put on a roster: a row of sites.csv."""
-
-    site_id: str
-    feeder_id: str
-    share_kw: Amount
-    battery_kwh: Amount
-    battery_kw: Amount
-    efficiency: Efficiency
-    wear_per_kwh: Amount
-    import_kw: CapKw  # of its grid connection
-    export_kw: Amount | None = None  # by default, import_kw
-    backup_kwh: Amount = 0.0
-    installed: bool = True  # False: it draws, but has no controller yet. Joining makes it true.
-    tariff_id: str = MAIN_TARIFF
-    branch_id: str = ""  # empty: on no branch
-    curtails: bool = True  # whether its controller can limit its solar
 
     def __post_init__(self) -> None:
         checked_id(self.site_id)
         checked_tariff_id(self.tariff_id)
-
-    def site(self) -> Site:
-        """The farm as the roster holds it. Raises Conflict if its backup is more than its battery."""
-        battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
-        if self.backup_kwh > battery.kwh:
-            raise Conflict(
-                f"backup_kwh would be {self.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}"
-            )
-        export_kw = self.import_kw if self.export_kw is None else self.export_kw
-        return Site(
-            self.site_id,
-            self.share_kw,
-            battery,
-            self.import_kw,
-            export_kw,
-            self.backup_kwh,
-            self.installed,
-            tariff_id=self.tariff_id,
-            branch_id=self.branch_id,
-            curtails=self.curtails,
-        )
-
-
-class ListedFarm(NewFarm, frozen=True, kw_only=True):
-    """A farm on a roster, with its enrolment and its last health report."""
-
-    standing: EnrolmentStatus
-    invited_until: datetime | None
-    held_kw: float  # an earlier, higher share that it has yet to give up; else 0
-    must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
-    software: str | None = None  # as it last reported; null if it never has
-    faults: tuple[str, ...] = ()  # likewise
-    overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
 
 
 class FarmChange(PartialChange, frozen=True):
@@ -184,9 +134,9 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     if home := await call.homes.find(call.client, body.site_id):
         raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
     register = await register_of(call, body.feeder_id)
-    after = _with(register, body.site(), NEW)
+    after = _with(register, _site(body), NEW)
     _must_fit(call, register, after)
-    refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
+    refuse_doubts(site_doubts(_site(body), register.feeder.cap_kw, USUAL_PRICE), insist)
     refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id), insist)
     await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
     raised = _raised_peak_in_words(register.feeder, after.feeder)
@@ -207,7 +157,7 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     )
     what = f"changed farm {site_id}: " + ", ".join(changes)
     register, now_s = await home_of(call, site_id), call.clock.now_s()
-    was, site = register.sites[site_id], replace(_listed(call, register, site_id), **body.given()).site()
+    was, site = register.sites[site_id], _site(replace(_listed(call, register, site_id), **body.given()))
     enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
     if body.installed is False and enrolment.key != NEW.key and not enrolment.revoked:
         raise Conflict(f"{site_id} has a controller that may charge. If that is gone, revoke it first")
@@ -436,4 +386,24 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         held_kw=enrolment.held_at(now_s),
         must_rotate=enrolment.must_rotate and not enrolment.revoked,
         overruled=site_id in register.feeder.overruled,
+    )
+
+
+def _site(row: FarmRow) -> Site:
+    """The farm as the roster holds it. Raises Conflict if its backup is more than its battery."""
+    battery = Battery(row.battery_kwh, row.battery_kw, row.efficiency, row.wear_per_kwh)
+    if row.backup_kwh > battery.kwh:
+        raise Conflict(f"backup_kwh would be {row.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}")
+    export_kw = row.import_kw if row.export_kw is None else row.export_kw
+    return Site(
+        row.site_id,
+        row.share_kw,
+        battery,
+        row.import_kw,
+        export_kw,
+        row.backup_kwh,
+        row.installed,
+        tariff_id=row.tariff_id,
+        branch_id=row.branch_id,
+        curtails=row.curtails,
     )

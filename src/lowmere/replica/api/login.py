@@ -25,7 +25,8 @@ from lowmere.runtime.pki.tokens import can_be_bound
 from lowmere.runtime.sessions import Sessions
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, under, value_of
-from lowmere.store.credentials import Operator, Role, login_digest
+from lowmere.store.credentials import login_digest
+from lowmere.store.logins import Operator, Role
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 
 LOGIN_READS = Get(layout.OPERATORS), Get(layout.SETTINGS), Get(layout.GAP), under(layout.LOGOUTS)

@@ -4,20 +4,22 @@ import hmac
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE, Feeder
 from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
+from lowmere.replica.answers.feeders import FeederMeters, ListedMeter, MeterAdded
 from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
 from lowmere.replica.api.feeders import named_feeders, put_roster, register_of
 from lowmere.replica.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.runtime.pki.tokens import holder_of, new_token
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.credentials import MeterEnrolment, Meters, read_meters, token_sha256
 
 routes = Routes(use_the_clock=True)
@@ -32,34 +34,6 @@ class NewMeter(Struct, frozen=True, forbid_unknown_fields=True):
     posts_to_api: bool = False  # True for a control system, and False for `lowmere meter`
     life_s: Annotated[float, Meta(gt=0, le=366 * 86400)] = 14 * 86400  # of the invitation to join
     branch_id: str = ""
-
-
-class MeterAdded(Struct, frozen=True):
-    """A new meter's secret, which is shown this once. The cluster keeps only a digest."""
-
-    secret: str  # a control system's bearer token, or what `lowmere meter join` must show
-    turned_on: bool  # whether this made the feeder metered
-    is_too_few: bool  # whether the feeder needs another meter, to be steered by meters
-    note: str  # what steers it meanwhile; empty if meters do
-
-
-class ListedMeter(Struct, frozen=True):
-    """A meter, and how far its enrolment has got."""
-
-    meter_id: str
-    standing: Literal["invited", "expired", "joined", "api", "revoked"]
-    invited_until: datetime | None
-    branch_id: str = ""  # empty at the feeder's head
-
-
-class FeederMeters(Struct, frozen=True):
-    """A feeder's meters, and its live loop's settings."""
-
-    feeder_id: str
-    metered: bool
-    response_s: float
-    meters: list[ListedMeter]
-    goes_by: int  # the feeder's `meters` setting
 
 
 class LoopChange(PartialChange, frozen=True):

@@ -3,44 +3,22 @@
 from datetime import UTC, datetime
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta
 from msgspec.structs import astuple
 
 from lowmere.core.protocol.codec import encode
+from lowmere.replica.answers.logins import ListedAuditEntry, NewToken, OperatorAccount
 from lowmere.replica.api.caller import revision_base
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, read_changes
+from lowmere.store.audit import AuditEvent, read_changes
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Put, RevisionIs
-from lowmere.store.credentials import Operator, Role, new_operator, read_operators
+from lowmere.store.credentials import new_operator, read_operators
+from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
-
-
-class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
-    """Someone who may log in, and their role."""
-
-    name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}(?!\n)$")]
-    role: Role = "operator"
-
-
-class NewToken(Struct, frozen=True):
-    """A login's token, which is shown this once. The cluster keeps only its digest."""
-
-    name: str
-    token: str
-
-
-class ListedAuditEntry(Struct, frozen=True):
-    """One entry of the audit log."""
-
-    time: datetime
-    who: str
-    what: str
-    kind: AuditKind
-    target: str
-    value: float | None
 
 
 @routes.get("/api/v1/changes", role="viewer")

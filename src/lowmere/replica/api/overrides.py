@@ -15,7 +15,8 @@ from lowmere.replica.api.rounds import ended_round
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys

@@ -11,6 +11,7 @@ from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.replica_list import LoneHistory, ReplicaList, verify_list
 from lowmere.errors import UserError
+from lowmere.replica.answers.replicas import Outage, Replicas
 from lowmere.replica.api.feeders import named_feeders
 from lowmere.replica.api.routes import Conflict, Done, Failure, NotFound, RequestContext, Routes
 from lowmere.replica.api.status import get_status
@@ -19,7 +20,8 @@ from lowmere.replica.monitoring.diagnosis import CHARGING_HELD
 from lowmere.replica.monitoring.health import Health, ReplicaHealth
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_from_text
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Put, StoreUnavailable, under
 from lowmere.store.etcd.config import MemberConfig, Peer
 from lowmere.store.etcd.disk import MemberDisk
@@ -35,28 +37,10 @@ _CHANGING = "Stop no replica until the last change of the store's voters has end
 MemberListRule = Callable[[Peer, MemberList, Membership, Mapping[str, Status]], str | None]
 
 
-class Replicas(Struct, frozen=True):
-    """The cluster's replicas, and whether one may be stopped."""
-
-    settled: bool  # Every replica votes, signs and has a worker, so a change may take its next step.
-    advice: str
-    replicas: tuple[ReplicaHealth, ...]
-    addresses: tuple[Peer, ...]
-    replica_list: str  # the highest that the co-op has signed, in base64
-    member_list: MemberList
-    now_s: float  # by this replica's clock
-
-
 class ReplicasChanged(Done, frozen=True):
     """A stored change of replicas. A machine that is made afresh from the co-op's folder needs the list."""
 
     member_list: MemberList
-
-
-class Outage(Replicas, frozen=True):
-    """All that is told while there is no quorum, to those who had a login when it could last be checked."""
-
-    health: Health
 
 
 class NoQuorumFailure(Failure, frozen=True, kw_only=True):

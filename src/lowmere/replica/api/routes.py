@@ -24,7 +24,7 @@ from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Condition, Delete, Get, Item, Operation, Put, RevisionIs, unchanged
-from lowmere.store.credentials import Role
+from lowmere.store.logins import Role
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.segments import Segment
 from lowmere.store.upgrade import with_readable_rosters

@@ -1,11 +1,10 @@
 """Routes for tariffs' terms and prices, and for the co-op's time zone and currency."""
 
 from collections import Counter, defaultdict
-from datetime import datetime
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
@@ -18,7 +17,6 @@ from lowmere.core.grid.plausibility import (
     likely_mistakes,
     when,
 )
-from lowmere.core.grid.repeating_tariff import PerKwh
 from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder
 from lowmere.core.grid.time import checked_timezone, time_at
 from lowmere.core.protocol.codec import decode, encode
@@ -33,6 +31,7 @@ from lowmere.core.protocol.price_book import (
 )
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
+from lowmere.replica.answers.tariff import Price
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.routes import (
     HOW_TO_INSIST,
@@ -50,20 +49,13 @@ from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.runtime.tables.times import YEARS
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.audit import AuditEvent
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import Delete, Get, Item, NoneNewer, Operation, Put
 
 routes = Routes()
 UsualPrice = Annotated[float, Meta(gt=0, le=1e6)]
-
-
-class Price(Struct, frozen=True, forbid_unknown_fields=True):
-    """One interval's prices, per kWh."""
-
-    time: Annotated[datetime, Meta(tz=True)]  # the start of a quarter of an hour
-    import_price: PerKwh
-    export_price: PerKwh
 
 
 class LoadedPrice(Price, frozen=True, forbid_unknown_fields=True):

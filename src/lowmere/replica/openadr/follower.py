@@ -31,7 +31,8 @@ from lowmere.replica.openadr.events import EventList, ServerFailure, caps_of
 from lowmere.replica.ownership.heartbeat import check_clock
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, AuditKind, cap_id
+from lowmere.store.audit import AuditEvent, cap_id
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import (
     Client,
     Delete,

@@ -17,7 +17,8 @@ from lowmere.core.protocol.messages import Hello, Rotate, SiteConfig, SiteConfig
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer
-from lowmere.store.audit import AuditEvent, AuditKind, change
+from lowmere.store.audit import AuditEvent, change
+from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, read_record
 from lowmere.store.copy_notes import until_copied
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register

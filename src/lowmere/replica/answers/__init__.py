@@ -1,0 +1,1 @@
+"""What the operator's API answers with. The Python client loads these too, so they import little."""

@@ -1,0 +1,34 @@
+"""Logins and the audit log, as the API lists them."""
+
+from datetime import datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lowmere.store.audit_kind import AuditKind
+from lowmere.store.logins import Role
+
+
+class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
+    """Someone who may log in, and their role."""
+
+    name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}(?!\n)$")]
+    role: Role = "operator"
+
+
+class NewToken(Struct, frozen=True):
+    """A login's token, which is shown this once. The cluster keeps only its digest."""
+
+    name: str
+    token: str
+
+
+class ListedAuditEntry(Struct, frozen=True):
+    """One entry of the audit log."""
+
+    time: datetime
+    who: str
+    what: str
+    kind: AuditKind
+    target: str
+    value: float | None
