@@ -42,9 +42,7 @@ def test_a_backup_never_replaces_what_is_no_regular_file(tmp_path):
 
 async def test_tokens_that_were_stored_are_kept_when_a_later_feeder_fails(scene, tmp_path, monkeypatch):
     monkeypatch.setattr("lowmere.operator.connection.PATIENCE_S", 0)
-    monkeypatch.setattr(
-        "lowmere.operator.invitations.BATCH_FARMS", 1
-    )  # so that each feeder is a change of its own
+    monkeypatch.setattr("lowmere.operator.invitations.BATCH_FARMS", 1)  # A feeder is then one change.
     scene.keys.save(tmp_path / "keys")
     await scene.must("POST feeders", {"feeder_id": "south", "cap_kw": 100})
     for feeder_id in "feeder", "south":

@@ -26,7 +26,8 @@ def backup(api: ApiClient, file: File) -> None:
     """
     made = api.client.backup(file)
     api.show(made, f"Backed up cluster {made.cluster_id} to {file} ({made.bytes:,} bytes).")
-    raise typer.Exit(int(bool(made.missing_history)))
+    if made.missing_history:
+        raise typer.Exit(1)
 
 
 def restore(
