@@ -28,7 +28,6 @@ from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
 from lowmere.replica.ownership.placement import deadline_delays_s
 from lowmere.runtime.files import raise_open_file_limit
-from tests.scale_check.figures import Figures
 from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
@@ -79,6 +78,7 @@ def parse() -> argparse.Namespace:
     running.add_argument(
         "--start", type=float, help=f"the Unix time of the first round, a multiple of {SAMPLE_S}"
     )
+    running.add_argument("--failed", type=float, help="for `report`: the Unix time of a fault from outside")
     running.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="of farms")
     running.add_argument("--data", type=Path, default=Path("out/data"), help="for configs and saved state")
     running.add_argument("--out", type=Path, help="for logs and records")
@@ -149,7 +149,7 @@ def run_here(given: argparse.Namespace, folder: Path, for_farms: Path) -> None:
     print(f"the first round is at {start_s:.0f}, in {start_s - time.time():.0f} s", file=sys.stderr)
     if failed := [part.args[3:5] for part in parts if part.wait()]:
         sys.exit(f"these parts failed: {failed}")
-    print_report(Figures.read(Run(folder, start_s), out), given.json)
+    print_report(Run(folder, start_s), out, given.json)
 
 
 def main(given: argparse.Namespace) -> None:
@@ -167,7 +167,7 @@ def main(given: argparse.Namespace) -> None:
         case "farms":
             run_farms(Run(given.plan, given.start), given.number, given.processes, given.data, given.out)
         case "report":
-            print_report(Figures.read(Run(given.plan, given.start), given.out), given.json)
+            print_report(Run(given.plan, given.start, given.failed), given.out, given.json)
 
 
 if __name__ == "__main__":

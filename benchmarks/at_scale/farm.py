@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.at_scale.datagrams import KeptKeys, lose_while
+from benchmarks.at_scale.messages import recorded
 from benchmarks.at_scale.sums import no_noise
 from benchmarks.at_scale.turns import Turns
 from lowmere.client.connection import dialler
@@ -78,7 +79,8 @@ class RecordedFarm(RoundClient):
         path = write_farm(data / site.site_id, run.keys, feeder, site, plan.servers, secret, run.settings)
         self._config = config = read_farm_config(path)
         list_cache = config.replica_list_cache()
-        dial = turns.around(dialler(config.tls.client(), list_cache), lambda: self.link._limits)
+        dial = recorded(dialler(config.tls.client(), list_cache), traces.row, records)
+        dial = turns.around(dial, lambda: self.link._limits)
         self._faulty_link = FaultyLink(config, dial, clock, plan.seed, lambda: None)
         super().__init__(config, clock, self._faulty_link.dial, self._note_saved, list_cache=list_cache)
         self._run, self._traces, self._records = run, traces, records

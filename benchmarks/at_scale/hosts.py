@@ -17,6 +17,7 @@ from benchmarks.at_scale.farm import SAMPLE_S, LightFarm, RecordedFarm, Traces, 
 from benchmarks.at_scale.lines import Lines
 from benchmarks.at_scale.sums import SumRecorder
 from benchmarks.at_scale.turns import Turns
+from benchmarks.at_scale.usage import record_usage
 from lowmere.core.protocol import signal
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.secagg import mask_keys
@@ -70,6 +71,7 @@ def run_farms(run: Run, part: int, processes: int, data: Path, out: Path) -> Non
     ]
     for child in children:
         child.start()
+    record_usage(out, f"farms-{part}")
     for child in children:
         child.join()
     if any(child.exitcode for child in children):

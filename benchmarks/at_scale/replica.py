@@ -6,11 +6,13 @@ import json
 import os
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import psutil
 
 from benchmarks.at_scale.operator import operate
+from benchmarks.at_scale.usage import record_usage
 from benchmarks.driver.history import store_history
 from benchmarks.driver.machines import Machine
 from lowmere.core.live.record import DrawRecord
@@ -42,6 +44,7 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
     replica, records = Machine.replica(server, config, out), Records()
     is_paused = 0 < number <= run.plan.paused
     replica.start()
+    record_usage(out, server.name, partial(_by_name, replica))
     try:
         async with replica.store(TICK_S) as store:
             work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
@@ -64,6 +67,14 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         await asyncio.sleep(SAMPLE_S)  # The others need a majority to read theirs.
     finally:
         replica.kill()
+
+
+def _by_name(replica: Machine) -> dict[str, psutil.Process]:
+    found = {}
+    for process in replica.processes():
+        with contextlib.suppress(psutil.Error):
+            found[f"{process.name().removeprefix('lowmere-')}-{process.pid}"] = process
+    return found
 
 
 async def _fill_store(

@@ -2,16 +2,20 @@
 
 import json
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 
+from benchmarks.at_scale.phases import Usage, print_phases, print_timeline
 from lowmere.core.secagg.live.values import TICK_S
 from tests.scale_check.figures import TICK_PROCESSES, Figures, quantile
-from tests.scale_check.plan import QUIET_S, SAMPLE_S
+from tests.scale_check.plan import QUIET_S, SAMPLE_S, Run
 from tests.scale_check.records import where
 
 
-def print_report(figures: Figures, as_json: bool) -> None:
+def print_report(run: Run, out: Path, as_json: bool) -> None:
+    """From the records under `out`."""
+    figures = Figures.read(run, out)
     plan, sizes = figures.run.plan, figures.tables["feeders"]["farms"]
     print(
         f"{plan.farms} farms, {plan.whole_farms} of them whole controllers, on {plan.feeders} feeders "
@@ -19,6 +23,8 @@ def print_report(figures: Figures, as_json: bool) -> None:
     )
     for round in figures.run.rounds:
         _print_round(figures, round)
+    print_phases(figures)
+    print_timeline(figures, Usage(out))
     _print_load(figures)
     summary = figures.summary()
     print(

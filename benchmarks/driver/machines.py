@@ -80,13 +80,7 @@ class Machine(ReplicaProcess):
         """Raises psutil.Error if it has ended."""
         if process.pid == self.process.pid:
             return "supervisor"
-        name = process.name().removeprefix("lowmere-")
-        if name in ("worker", "relay") or "spawn_main" not in " ".join(process.cmdline()):
-            return name
-        inside = "nsenter", f"--net=/proc/{process.pid}/ns/net"
-        listing = "ss", "-Hltnp", f"sport = {self.server.api_port}"
-        listeners = subprocess.run([*inside, *listing], capture_output=True, text=True, check=False).stdout
-        return "api" if f"pid={process.pid}," in listeners else "signer"
+        return process.name().removeprefix("lowmere-")
 
     @contextlib.contextmanager
     def frozen(self, role: str = "") -> Iterator[list[psutil.Process]]:

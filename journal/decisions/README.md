@@ -30,6 +30,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
+- 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
 - 2027-01-10: [What shortened a round after its deadline, and what is left](the-rounds-turnaround.md)
 - 2027-01-10: [One key says that every replica is upgraded](the-upgrade-gate.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)

@@ -9,7 +9,7 @@ import numpy as np
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.values import TICK_S
 from tests.scale_check.plan import QUIET_S, SAMPLE_S, Run
-from tests.scale_check.records import Columns, read_records, where
+from tests.scale_check.records import Columns, kind_number, read_records, where
 from tests.scale_check.sums import check_sums
 
 CAUGHT_S = 30.0  # A fault catches the feeders whose deadlines come within this time.
@@ -34,12 +34,12 @@ class Figures:
         """The figures of the time in which replicas were paused, and of that round; or else of all rounds."""
         run, plan = self.run, self.run.plan
         span_s, rounds = (
-            (run.pause_s, [run.paused_round]) if plan.paused else ((run.start_s, run.end_s), run.rounds)
+            (run.pause_s, [run.paused_round]) if run.has_failure else ((run.start_s, run.end_s), run.rounds)
         )
         gaps_s, has_lapsed = self.gaps(*span_s)
         waits_s = np.concatenate([self.turnaround_s(round) for round in rounds])
         is_caught = np.concatenate([self.due_s(round) <= run.pause_s[0] + CAUGHT_S for round in rounds])
-        is_caught &= plan.paused > 0
+        is_caught &= run.has_failure
         finite_s = waits_s.clip(max=plan.round_s)  # The next chance is a whole round later.
         sums, wrong_sums = check_sums(self.tables)
         stalls, owned = self.tables["stalls"], self.tables["owned"]
@@ -104,6 +104,20 @@ class Figures:
     def first_signal_s(self) -> np.ndarray:
         """From when all farms were to start. With no signal, that is until the run's end."""
         return self._by_farm(self.tables["signals"], "at_s", self.run.end_s) - self.run.connect_s
+
+    def signalled_s(self, after_s: float) -> np.ndarray:
+        """When each battery first had a signal after this time; infinite if it never did."""
+        signals = self.tables["signals"]
+        return self._by_farm(where(signals, signals["at_s"] > after_s), "at_s", np.inf)[self.has_battery]
+
+    def messages(self, name: str) -> Columns:
+        """The records of one kind of message."""
+        return where(self.tables["messages"], self.tables["messages"]["kind"] == kind_number(name))
+
+    def first_s(self, name: str, after_s: float) -> np.ndarray:
+        """When each farm first sent or got this kind of message after this time; infinite if it never did."""
+        rows = self.messages(name)
+        return self._by_farm(where(rows, rows["at_s"] >= after_s), "at_s", np.inf)
 
     def due_s(self, round: int) -> np.ndarray:
         """Each farm's deadline: its feeder's earliest, since a new owner may set a later one."""

@@ -49,9 +49,12 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 class Run:
-    """The plan in `folder`, with its first round at this Unix time."""
+    """The plan in `folder`, with its first round at this Unix time.
 
-    def __init__(self, folder: Path, start_s: float) -> None:
+    `failed_s` is when a fault from outside began, which then counts as the pause.
+    """
+
+    def __init__(self, folder: Path, start_s: float, failed_s: float | None = None) -> None:
         self.plan = plan = msgspec.json.decode((folder / "plan.json").read_bytes(), type=Plan)
         self.keys = CoopKeys.load(folder / "keys")
         self.operator, self.token = decode((folder / "operator").read_bytes(), tuple[Operator, str])
@@ -59,7 +62,8 @@ class Run:
         self.settings = Settings(start_s, plan.round_s, timings=timings)
         self.faults = Faults(plan.seed, plan.chances, meter=MeterErrors(deaf=0.0))
         self.rounds = range(1, plan.rounds + 1)
-        self.connect_s, self.start_s = start_s - plan.warm_s, start_s
+        self.connect_s, self.start_s, self._failed_s = start_s - plan.warm_s, start_s, failed_s
+        self.has_failure = bool(plan.paused or failed_s)
         # The last round is followed only until its latest feeder's check must have ended.
         last_s = timings.upload_window_s + plan.spread_s + timings.check_window_s
         self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
@@ -83,7 +87,8 @@ class Run:
     def pause_s(self) -> tuple[float, float]:
         """When replicas stand still: from the first deadline of `paused_round` until that round's end."""
         start_s = self.settings.start_of(self.paused_round)
-        return start_s + self.settings.timings.upload_window_s, min(start_s + self.plan.round_s, self.end_s)
+        from_s = self._failed_s or start_s + self.settings.timings.upload_window_s
+        return from_s, min(start_s + self.plan.round_s, self.end_s)
 
     def fleet(self) -> Fleet:
         """With no meters, and with its traces moved so that the run starts in the congested hour."""

@@ -3,7 +3,9 @@
 Times are Unix times. `farm` is a row of the fleet. Any kind of farm that fills these tables can be measured.
 """
 
+import zlib
 from array import array
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +14,13 @@ import pyarrow.parquet as pq
 
 Columns = dict[str, np.ndarray]
 
+PACKED = {"compression": "zstd", "use_dictionary": False, "use_byte_stream_split": True}
 TABLES = {
     "feeders": "feeder farms cap_kw",
     "farms": "farm feeder has_battery is_whole began_s",
     "away": "farm from_s until_s",  # when an injected fault has a farm off the live loop
     "signals": "farm at_s lapses_s",
+    "messages": "farm kind at_s",  # of its sessions, both ways; and "Dialled" and "Connected"
     "opened": "feeder round due_s",  # each deadline that a farm was told
     "saved": "farm round version digest at_s",
     "draws": "farm round draw_kw battery_kw",  # a round's means
@@ -37,6 +41,12 @@ TABLES = {
 }
 
 
+@cache
+def kind_number(name: str) -> int:
+    """What stands for a kind of message in the records."""
+    return zlib.crc32(name.encode())
+
+
 class Records:
     """One process's rows, in memory until it ends."""
 
@@ -54,7 +64,13 @@ class Records:
             if values:
                 names = TABLES[table].split()
                 columns = dict(zip(names, np.frombuffer(values).reshape(-1, len(names)).T, strict=True))
-                pq.write_table(pa.table(columns), out / f"{table}-{name}.parquet", compression="zstd")
+                columns = {name: _rounded(name, column) for name, column in columns.items()}
+                pq.write_table(pa.table(columns), out / f"{table}-{name}.parquet", **PACKED)
+
+
+def _rounded(name: str, column: np.ndarray) -> np.ndarray:
+    """Times to about a millisecond, which halves the files."""
+    return np.round(column * 1024) / 1024 if name.endswith("_s") else column
 
 
 def read_records(out: Path) -> dict[str, Columns]:

@@ -149,7 +149,8 @@ async def _serve(
     relay: Work,
 ) -> None:
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
+        api = partial(_named, "lowmere-api", partial(serve, config))
+        tasks.create_task(_keep_running(f"{config.member.name}/api", api))
         if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
         for index in range(config.workers):
@@ -159,7 +160,8 @@ async def _serve(
             tasks.create_task(
                 _keep_responsive(f"{config.member.name}/relay-{index}", relaying, compiles=True)
             )
-        tasks.create_task(_keep_responsive(f"{config.member.name}/signer", partial(sign, config)))
+        signer = partial(_named, "lowmere-signer", partial(sign, config))
+        tasks.create_task(_keep_responsive(f"{config.member.name}/signer", signer))
 
 
 async def _named(title: str, body: Body) -> None:
