@@ -21,6 +21,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A replica's work follows what changed](many-feeders.md)
 - 2027-01-10: [Farms go on evaluating the merged policy](no-early-sum.md)
 - 2027-01-10: [A report waits for no second study, and an import uses every core](no-wait-for-a-second-study.md)
+- 2027-01-10: [One client for commands and programs, and logins that are refused by default](one-client-for-commands-and-programs.md)
 - 2027-01-10: [One decide() at a farm](one-decide-at-a-farm.md)
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One live loop over a list of constraints, and one record](one-loop-and-one-record.md)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.records import Head
+from lowmere.errors import UserError
 from lowmere.replica import history
 from lowmere.replica.api.confirmation import _last_stored_round
 from lowmere.replica.monitoring.last_decisions import LastDecisions
@@ -125,3 +126,24 @@ async def test_a_disk_is_marked_as_filled_only_while_it_has_every_file(coop):
             await until(disk.is_filled, 3 * history.RETRY_S)
             assert all(map(disk.read, segments))
             shutil.rmtree(disk.path)
+
+
+async def test_damage_that_leaves_no_trace_on_a_copy_is_found_and_mended(tmp_path, coop, monkeypatch):
+    monkeypatch.setattr("lowmere.store.record_log._identity", lambda found: (found.st_ino, found.st_size))
+    monkeypatch.setattr("lowmere.replica.outside_copy.SCRUBS_OF_HISTORY", 3)
+    await coop.sweep()
+    await (outside := OutsideCopy(coop.configs[0], coop.store, CLOCK)).catch_up()
+    await outside.scrub(0)
+    await outside.catch_up()
+    assert not list(tmp_path.glob("a.kept-*"))
+    for file in (tmp_path / "a", *tmp_path.glob("a.history/*/*/*")):
+        data = bytearray(file.read_bytes())
+        data[len(data) // 2] ^= 0xFF
+        file.write_bytes(data)
+    await outside.catch_up()
+    with pytest.raises(UserError, match="damaged"):
+        lacking_in_copy(tmp_path / "a")
+    for turn in range(3):
+        await outside.scrub(turn)
+        await outside.catch_up()
+    assert not lacking_in_copy(tmp_path / "a")

@@ -18,9 +18,13 @@ def add(
     api: ApiClient,
     name: Annotated[str, typer.Argument(help="The login's name, which the audit log will show.")],
     viewer: Annotated[bool, typer.Option("--viewer", help="They may look, but change nothing.")] = False,
+    feeder: Annotated[
+        list[str] | None,
+        typer.Option(help="For a network operator: only this feeder's caps and proofs. It can be repeated."),
+    ] = None,
 ) -> None:
     """Print a new token, for a copy of operator.toml. For a browser or a program, see `lowmere tokens`."""
-    made = api.client.operators.add(name, viewer=viewer)
+    made = api.client.operators.add(name, viewer=viewer, feeders=feeder or ())
     api.show(made, made.token)
 
 
@@ -28,7 +32,7 @@ def add(
 def list_operators(api: ApiClient) -> None:
     """Show everyone's name and role."""
     accounts = api.client.operators.list()
-    api.show(accounts, "\n".join(f"{each.name}  {each.role}" for each in accounts))
+    api.show(accounts, "\n".join("  ".join([each.name, each.role, *each.feeders]) for each in accounts))
 
 
 @operators.command()

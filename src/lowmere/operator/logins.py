@@ -10,9 +10,12 @@ from lowmere.replica.answers.logins import NewToken, OperatorAccount
 class Logins(Calls):
     """Who may log in."""
 
-    def add(self, name: str, *, viewer: bool = False) -> NewToken:
-        """Makes a login. Its token is given this once."""
-        account = {"name": name, "role": "viewer" if viewer else "operator"}
+    def add(self, name: str, *, viewer: bool = False, feeders: Sequence[str] = ()) -> NewToken:
+        """Makes a login. Its token is given this once. With `feeders`, it has only their caps and proofs."""
+        if viewer and feeders:
+            raise UserError("a login is a viewer's, or is for some feeders only; it can't be both")
+        account: dict[str, object] = {"name": name, "role": "viewer" if viewer else "operator"}
+        account |= {"role": "network", "feeders": feeders} if feeders else {}
         made: NewToken = self._api.ask("POST", "operators", account, NewToken)
         return made
 

@@ -41,6 +41,8 @@ log = logging.getLogger(__name__)
 FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
 RETRY_S = 0.25
+SCRUB_S = 3600.0  # between readings of the file, to find silent damage
+SCRUBS_OF_HISTORY = 168  # Each reads a part of the old history, and so many read it all.
 FOLD_BYTES = 2**20  # The file is folded once half of it is out of date, and at least this much.
 
 
@@ -91,6 +93,7 @@ class OutsideCopy:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._keep_folded())
+                tasks.create_task(self._keep_scrubbed())
                 await self._keep_up()
         finally:
             if self._store:
@@ -172,6 +175,30 @@ class OutsideCopy:
         self._outdated_bytes = 0
         mark_as_written(self._config)
         return written
+
+    async def scrub(self, turn: int) -> None:
+        """Reads the file and this turn's part of the history back, and has what is damaged written again."""
+        async with self._writing:
+            if not ((store := self._store) and (written := self._log)):
+                return
+        if not await asyncio.to_thread(written.is_sound):
+            async with self._writing:
+                if self._log is written:
+                    log.error("%s is damaged, and is written again; check its disk", self._path)
+                    self._log = None
+                    self._has_news.set()
+        segments = segments_in(store.values)
+        due = [each for each in segments if (int(each.digest, 16) - turn) % SCRUBS_OF_HISTORY == 0]
+        mended = SegmentFolder.beside(self._path).filled_from(History(self._config).source())
+        await asyncio.to_thread(lambda: [bool(mended(each)) for each in due])
+
+    async def _keep_scrubbed(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_S)
+            try:
+                await self.scrub(int(time.time() // SCRUB_S))
+            except OSError as error:
+                log.warning("can't mend the history beside %s: %s", self._path, error.strerror or error)
 
     async def _keep_folded(self) -> None:
         while True:

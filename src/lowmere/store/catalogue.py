@@ -32,7 +32,7 @@ _DAYS_PER_WRITE = 100
 class Bootstrap(Struct, frozen=True):
     """What a new cluster starts with."""
 
-    FORMAT: ClassVar[int] = 3
+    FORMAT: ClassVar[int] = 4
 
     settings: Settings
     feeders: tuple[Feeder, ...]

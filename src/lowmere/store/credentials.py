@@ -204,10 +204,10 @@ def meters_in(feeder_id: str, items: list[Item]) -> Meters:
     return Meters(feeder_id, value_of(items, dict[str, MeterEnrolment], {}), revision_of(items))
 
 
-def new_operator(name: str, role: Role) -> tuple[Operator, str]:
+def new_operator(name: str, role: Role, feeders: tuple[str, ...] = ()) -> tuple[Operator, str]:
     """A new login, and its token."""
     token = new_token()
-    return Operator(name, role, login_digest(token)), token
+    return Operator(name, role, login_digest(token), feeders), token
 
 
 def login_digest(shown: str, replica_key: bytes = b"") -> str:

@@ -72,6 +72,17 @@ class RecordLog:
             return _identity(self._path.stat()) == self._identity
         return False
 
+    def is_sound(self) -> bool:
+        """Whether the disk itself still gives back every record. It may be called during an append."""
+        try:
+            with self._path.open("rb") as opened:
+                if hasattr(os, "posix_fadvise"):  # Memory would hide the damage.
+                    os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                data = opened.read()
+            return data.startswith(MAGIC) and bool(list(records_in(data)))
+        except (OSError, UserError):
+            return False
+
     def put_in_place(self, later: Iterable[bytes] = ()) -> None:
         """Appends these to the draft, which then replaces the file. A crash leaves one or the other whole."""
         try:

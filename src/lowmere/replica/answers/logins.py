@@ -14,6 +14,11 @@ class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
 
     name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}(?!\n)$")]
     role: Role = "operator"
+    feeders: tuple[str, ...] = ()  # the only ones that the role `network` can reach
+
+    def __post_init__(self) -> None:
+        if bool(self.feeders) != (self.role == "network"):
+            raise ValueError("the role `network` needs `feeders`, and no other role takes them")
 
 
 class NewToken(Struct, frozen=True):

@@ -42,7 +42,7 @@ MOST_IN_WORDS = 3
 MOST_STORED = 5000  # caps and periods of schedules, on one feeder
 
 
-@routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
+@routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer", for_networks=True)
 async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
     await refuse_if_outvoted(call.client)
@@ -55,7 +55,7 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     return [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
 
 
-@routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
+@routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator", for_networks=True)
 async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
 
@@ -65,7 +65,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     return await _add(call, feeder_id, [body], insist)
 
 
-@routes.post("/api/v1/feeders/{feeder_id}/caps/load", role="operator")
+@routes.post("/api/v1/feeders/{feeder_id}/caps/load", role="operator", for_networks=True)
 async def load_caps(
     call: RequestContext,
     feeder_id: str,
@@ -173,7 +173,7 @@ def _remarks(new: Sequence[TemporaryCap], kept: Sequence[TemporaryCap], feeder: 
     return text
 
 
-@routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
+@routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator", for_networks=True)
 async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
     await named_feeders(call.client, feeder_id)

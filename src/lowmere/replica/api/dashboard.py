@@ -73,7 +73,7 @@ def file_response(name: str) -> web.Response:
     return web.Response(body=body, content_type=kind, charset="utf-8", headers=_HEADERS)
 
 
-@routes.get("/api/v1/session", role="viewer")
+@routes.get("/api/v1/session", role="viewer", for_networks=True)
 async def session(call: RequestContext) -> LoginSession:
     """Who is asking."""
     return LoginSession(call.who)

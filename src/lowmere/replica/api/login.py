@@ -33,6 +33,7 @@ LOGIN_READS = Get(layout.OPERATORS), Get(layout.SETTINGS), Get(layout.GAP), unde
 REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
+FOR_NETWORKS = web.RequestKey("for_networks", bool)  # of its route
 LOGOUT_STAMP = web.RequestKey("logout_stamp", str)  # of their login, for a new cookie
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
 SESSIONS = web.AppKey("sessions", Sessions)
@@ -122,23 +123,30 @@ class Logins:
         sessions.end(cookie)
         with contextlib.suppress(StoreUnavailable, HalfRestored):
             *_, client = await self._read_anywhere()
-        if name := self._last_known(request, cookie):
+        if name := sender.name if (sender := self._last_known(request, cookie)) else "":
             self._logouts.unstored.add(name)
         if client:
             await self._logouts.store(client)
         return name not in self._logouts.unstored
 
     def is_stranger(self, request: web.Request) -> bool:
-        """Whether the logins that were last read lack the sender, who is then told nothing of an outage."""
-        return not self._last_known(request, "" if bearer_token(request) else _cookie(request, "viewer"))
+        """Whether the logins that were last read lack the sender."""
+        return not self._last_sender(request)
 
-    def _last_known(self, request: web.Request, cookie: str) -> str:
-        """The login of this cookie, or with none of the request's token, by the last read; else empty."""
+    def may_hear_of_outage(self, request: web.Request) -> bool:
+        """Whether the logins that were last read let the sender see the replicas' states."""
+        return bool((sender := self._last_sender(request)) and sender.role != "network")
+
+    def _last_sender(self, request: web.Request) -> Operator | None:
+        return self._last_known(request, "" if bearer_token(request) else _cookie(request, "viewer"))
+
+    def _last_known(self, request: web.Request, cookie: str) -> Operator | None:
+        """The login of this cookie, or with none of the request's token, by the last read."""
         with contextlib.suppress(Malformed):
             sender = _sender(decode(self._last, tuple[Operator, ...]), request, cookie)
             if sender and not (cookie and self._logouts.has_ended(sender.name, cookie)):
-                return sender.name
-        return ""
+                return sender
+        return None
 
     async def keep_copy(self) -> None:
         """Keep the file up to date, until cancelled."""
@@ -194,7 +202,11 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
     if not (sender := _sender(value_of(logins, tuple[Operator, ...], ()), request, cookie)):
         unknown = "this token is not known, or has been removed"
         raise web.HTTPUnauthorized(text=unknown if shown_digest(request) else NOT_OURS)
-    if role == "operator" and sender.role != role:
+    if sender.role == "network":
+        feeder_id = request.match_info.get("feeder_id")
+        if not request.get(FOR_NETWORKS) or feeder_id not in (None, *sender.feeders):
+            raise web.HTTPForbidden(text=f"{sender.name} has only the caps and proofs of its own feeders")
+    elif role == "operator" and sender.role != role:
         raise web.HTTPForbidden(text=f"{sender.name} is a viewer, and may only look")
     request[ROLE] = sender.role
     return sender.name

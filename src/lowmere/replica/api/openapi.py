@@ -47,10 +47,11 @@ def _operation(route: Route, schema_of: dict[Any, Any]) -> dict[str, Any]:
         return {"content": {"application/json": {"schema": schema_of[kind]}}} if _is_data(kind) else {}
 
     summary, _, more = (inspect.getdoc(route.handler) or "").partition("\n\n")
+    needs = f"`{route.role}`" + ", or `network` for its own feeders" * route.for_networks
     operation = {
         "operationId": route.handler.__name__,
         "summary": summary,
-        "description": f"{more} Needs the role `{route.role}`.".strip() if route.role else more,
+        "description": f"{more} Needs the role {needs}.".strip() if route.role else more,
         "security": [{"token": []}] if route.role else [],
         "parameters": [
             {

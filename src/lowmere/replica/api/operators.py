@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.answers.logins import ListedAuditEntry, NewToken, OperatorAccount
 from lowmere.replica.api.caller import revision_base
+from lowmere.replica.api.feeders import named_feeders
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, read_changes
@@ -17,6 +18,7 @@ from lowmere.store.client import Get, Put, RevisionIs
 from lowmere.store.credentials import new_operator, read_operators
 from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
@@ -32,7 +34,7 @@ async def list_changes(
     ]
 
 
-@routes.get("/api/v1/revision", role="viewer")
+@routes.get("/api/v1/revision", role="viewer", for_networks=True)
 async def store_revision(call: RequestContext) -> int:
     """The store's revision, to send with a change in the header `Lowmere-Since`.
 
@@ -45,7 +47,7 @@ async def store_revision(call: RequestContext) -> int:
 @routes.get("/api/v1/operators", role="viewer")
 async def list_operators(call: RequestContext) -> list[OperatorAccount]:
     """Who may log in."""
-    return [OperatorAccount(each.name, each.role) for each in await _operators(call)]
+    return [OperatorAccount(each.name, each.role, each.feeders) for each in await _operators(call)]
 
 
 @routes.post("/api/v1/operators", role="operator")
@@ -54,8 +56,14 @@ async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
     operators = await _operators(call)
     if any(each.name == body.name for each in operators):
         raise Conflict(f"{body.name} already has a token; remove it first")
-    added, token = new_operator(body.name, body.role)
-    what = AuditEvent(f"added {body.name} as {body.role}", AuditKind.LOGIN, body.name)
+    if feeders := tuple(dict.fromkeys(body.feeders)):
+        if not await is_upgraded(call.client):
+            raise Conflict("a login for some feeders only needs every replica to be upgraded")
+        if unknown := set(feeders).difference(await named_feeders(call.client, None)):
+            raise NotFound(f"`feeders`: there is no feeder {min(unknown)[:80]}")
+    added, token = new_operator(body.name, body.role, feeders)
+    role = f"network operator of {', '.join(feeders)}" if feeders else body.role
+    what = AuditEvent(f"added {body.name} as {role}", AuditKind.LOGIN, body.name)
     await call.commit(what, Put(layout.OPERATORS, encode([*operators, added])))
     return NewToken(body.name, token)
 

@@ -35,7 +35,7 @@ OVER_CAP = {"under": "no", "may_be_over": "possibly", "over": "yes", "not_measur
 RECORDED_WITHIN_S = 60  # of an interval's end
 
 
-@routes.get("/api/v1/feeders/{feeder_id}/proof", role="operator")
+@routes.get("/api/v1/feeders/{feeder_id}/proof", role="operator", for_networks=True)
 async def get_proof(
     call: RequestContext, feeder_id: str, month: Month, timezone: str = "", until_s: int | None = None
 ) -> SignedProof:

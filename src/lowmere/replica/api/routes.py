@@ -199,12 +199,23 @@ def refuse_doubts(doubts: Iterable[Doubt], insist: bool) -> None:
 
 
 class Route:
-    """One method and path, the role that it needs, and its handler."""
+    """One method and path, the role that it needs, and its handler.
+
+    One that is `for_networks` also serves a network operator, if any feeder in its path is theirs. Its answer
+    must then tell of nothing but that feeder.
+    """
 
     def __init__(
-        self, method: str, path: str, role: Access, handler: Callable[..., Awaitable[Any]], uses_clock: bool
+        self,
+        method: str,
+        path: str,
+        role: Access,
+        handler: Callable[..., Awaitable[Any]],
+        uses_clock: bool,
+        for_networks: bool,
     ) -> None:
         self.method, self.path, self.role, self.handler = method, path, role, handler
+        self.for_networks = for_networks
         self.needs_a_sound_clock = uses_clock and role == "operator"
         self.types = get_type_hints(handler, include_extras=True)
         _, *parameters = inspect.signature(handler).parameters.values()
@@ -240,18 +251,18 @@ class Routes(list[Route]):
     def __init__(self, use_the_clock: bool = False) -> None:
         self._use_the_clock = use_the_clock
 
-    def get(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+    def get(self, path: str, role: Access, for_networks: bool = False) -> Callable[[Handler], Handler]:
         """A decorator that declares a GET route."""
-        return partial(self._add, "GET", path, role)
+        return partial(self._add, "GET", path, role, for_networks)
 
-    def post(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+    def post(self, path: str, role: Access, for_networks: bool = False) -> Callable[[Handler], Handler]:
         """A decorator that declares a POST route. Its handler is run by `update`."""
-        return partial(self._add, "POST", path, role)
+        return partial(self._add, "POST", path, role, for_networks)
 
-    def delete(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+    def delete(self, path: str, role: Access, for_networks: bool = False) -> Callable[[Handler], Handler]:
         """A decorator that declares a DELETE route. Its handler is run by `update`."""
-        return partial(self._add, "DELETE", path, role)
+        return partial(self._add, "DELETE", path, role, for_networks)
 
-    def _add(self, method: str, path: str, role: Access, handler: Handler) -> Handler:
-        self.append(Route(method, path, role, handler := update(handler), self._use_the_clock))
+    def _add(self, method: str, path: str, role: Access, for_networks: bool, handler: Handler) -> Handler:
+        self.append(Route(method, path, role, handler := update(handler), self._use_the_clock, for_networks))
         return handler

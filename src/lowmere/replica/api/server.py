@@ -36,7 +36,7 @@ from lowmere.replica.api import (
 from lowmere.replica.api.caller import Caller
 from lowmere.replica.api.connections import LoginLimiter
 from lowmere.replica.api.homes import Homes
-from lowmere.replica.api.login import CONFIG, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
+from lowmere.replica.api.login import CONFIG, FOR_NETWORKS, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.replica.api.usual_reads import usual_reads
@@ -212,6 +212,7 @@ class Api:
         return answer
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        request[FOR_NETWORKS] = route.for_networks
         caller = Caller(request, backup.PATIENCE_S if route.handler is backup.restore_backup else PATIENCE_S)
         try:
             answer = await self._answer(route, request, caller)
@@ -224,7 +225,7 @@ class Api:
         except StoreUnavailable as error:
             text = f"this replica has no quorum: {error}"
             is_unchanged = route.role == "operator" and not caller.may_have_changed
-            if isinstance(error, NoQuorum) and not self._logins.is_stranger(request):
+            if isinstance(error, NoQuorum) and self._logins.may_hear_of_outage(request):
                 outage = replicas.outage_of(self._config, error.health)
                 return _json(replicas.NoQuorumFailure(text, is_unchanged, outage=outage), 503)
             return _json(Failure(text, is_unchanged), 503)
