@@ -4,7 +4,6 @@ import random
 import re
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -18,16 +17,16 @@ from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.api.routes import Transaction
 from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link, openadr_alarms
-from lowmere.replica.openadr.events import ServerFailure, caps_of
+from lowmere.replica.openadr.events import ServerFailure
 from lowmere.replica.openadr.events2 import read_list
-from lowmere.replica.openadr.follower import _Follower, _Overtaken, first_lowered, store_event_caps
+from lowmere.replica.openadr.stored_caps import Overtaken, store_event_caps
 from lowmere.replica.openadr.ven2 import Ven2, read_answer
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
-from tests.coordinator.test_monitor import Store
 from tests.fields import unused_xml_fields
+from tests.openadr.network import caps_of, following, listing
 from tests.openadr.vtn import event, running_vtn
 
 START = datetime(2040, 1, 1, tzinfo=UTC)
@@ -123,13 +122,14 @@ def test_each_signal_caps_its_own_targets_and_one_that_is_not_understood_is_name
 
 
 async def test_a_cap_whose_server_has_no_list_any_more_is_a_problem():
-    follower = SimpleNamespace(_client=Store(), _clock=SimulatedClock(START.timestamp()))
+    follower = await following(ONE, CONFIG, START.timestamp())
     caps = [
         TemporaryCap(FIRST, end, 300, 0, name)
         for end, name in [(NO_END, "storm"), (NO_END, ""), (FIRST + 1, "ending")]
     ]
     follower._client.put(layout.CAPS + "north", encode(caps))
-    (problem,) = await _Follower._unlisted(follower)
+    (problem,) = await follower._unlisted()
+    await follower._ven.close()
     assert "storm" in problem
 
 
@@ -189,13 +189,6 @@ def test_an_active_period_that_differs_from_the_intervals_is_named():
     assert caps == [("north", 0, 4, 300)] and "`eiActivePeriod`: found 2040-01-01 05:00:00 to" in problem
 
 
-def test_farms_go_to_their_shares_only_from_when_the_cap_is_really_lower():
-    before = [TemporaryCap(0, 20, 300, 0)]
-    assert first_lowered(before, [TemporaryCap(0, 30, 300, 9)], 10, 1000) == 20
-    assert first_lowered(before, [TemporaryCap(0, 20, 400, 9)], 10, 1000) is None
-    assert first_lowered(before, [TemporaryCap(0, 20, 200, 9)], 10, 1000) == 10
-
-
 def test_one_replica_that_reaches_the_server_is_enough_and_a_fast_clock_hides_no_outage():
     def kinds(*synced_s):
         links = [OpenAdrLink("a", "https://vtn", 120, each) for each in synced_s]
@@ -206,36 +199,33 @@ def test_one_replica_that_reaches_the_server_is_enough_and_a_fast_clock_hides_no
 
 
 async def test_caps_are_stored_once_and_an_older_list_is_fenced():
-    client = Store()
+    client = listing(ONE)
     call, key = Transaction("me", client, None, SimulatedClock(START.timestamp())), layout.CAPS + "north"
     turn = [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))]
     old, cap = (await client.txn((), turn)).revision, TemporaryCap(FIRST, FIRST + 4, 300, 0, "e")
     new = (await client.txn((), turn)).revision
     for _ in range(2):
-        await store_event_caps(call, "north", [cap], (), new)
-    with pytest.raises(_Overtaken):
-        await store_event_caps(call, "north", [], (), old)
+        await store_event_caps(call, {"north": [cap]}, (), new)
+    with pytest.raises(Overtaken):
+        await store_event_caps(call, {"north": []}, (), old)
     assert caps_in(*await client.read(Get(key)), FIRST) == [replace(cap, announced=FIRST - 1)]
     assert len(await read_changes(client, 9)) == 1
 
 
-@pytest.mark.parametrize(("dropped_s", "count"), [(120, 0), (290, 1), (610, 1)])
-async def test_an_event_that_is_dropped_at_its_end_caps_the_rest_of_that_quarter_hour(dropped_s, count):
+@pytest.mark.parametrize(("dropped_s", "count"), [(120, 0), (290, 1), (610, 2)])
+async def test_an_event_that_is_dropped_at_its_end_stays_stored_for_the_rest_of_that_quarter_hour(
+    dropped_s, count
+):
     sent = asdict(event("e", [300, 300], start=START, hours=1 / 12))
     xml = create_message("oadrDistributeEvent", vtn_id="VTN", request_id="r", events=[sent])
     caps = caps_of(read_list(read_answer(xml.encode())).events[0], ONE, CONFIG, START.timestamp()).caps
-    turn, client = [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))], Store()
+    turn, client = [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))], listing(ONE)
     fence = (await client.txn((), turn)).revision
     for later_s, wanted in (0, caps["north"]), (dropped_s, []):
         call = Transaction("me", client, None, SimulatedClock(START.timestamp() + later_s))
-        await store_event_caps(call, "north", wanted, (), fence)
+        await store_event_caps(call, {"north": wanted}, (), fence)
     assert len(caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)) == count
 
 
 def test_an_event_at_the_usual_cap_is_stored_so_that_it_holds_if_that_rises_while_the_server_is_away():
     assert read([1000]) == ([("north", 0, 4, 1000)], "")
-
-
-@pytest.mark.parametrize(("cap_kw", "first"), [(999, FIRST), (1000, None), (1500, None)])
-def test_only_an_event_under_the_usual_cap_sends_farms_to_their_shares(cap_kw, first):
-    assert first_lowered([], [TemporaryCap(FIRST, FIRST + 4, cap_kw, 0, "e")], FIRST, 1000) == first

@@ -5,26 +5,21 @@ import random
 import re
 from base64 import b64encode
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 
-from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.settings import Settings
-from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.replica.api.caps import NO_END, caps_in
 from lowmere.replica.config import OpenAdrConfig
-from lowmere.replica.openadr.events import Event, EventList, ServerFailure, caps_of
+from lowmere.replica.openadr.events import Event, EventList, ServerFailure
 from lowmere.replica.openadr.events3 import read_event
-from lowmere.replica.openadr.follower import _Follower
 from lowmere.replica.openadr.ven3 import Ven3
 from lowmere.store import layout
-from lowmere.store.client import Get, Put
-from tests.coordinator.test_monitor import Store
+from lowmere.store.client import Get
 from tests.fields import changed
+from tests.openadr.network import caps_of, following
 from tests.openadr.test_events import CONFIG, FIRST, START, TWO
 
 LIMIT = "IMPORT_CAPACITY_LIMIT"
@@ -43,12 +38,14 @@ def event(*values, kind=LIMIT, units="KW", start="2040-01-01T01:00:00+01:00", ea
 
 def read(body, days_later=0):
     found = caps_of(
-        Event("e", partial(read_event, body, "co-op")), TWO, CONFIG, START.timestamp() + 86_400 * days_later
+        Event("e", partial(read_event, json.dumps(body).encode(), "co-op")),
+        TWO,
+        CONFIG,
+        START.timestamp() + 86_400 * days_later,
     )
     assert set(found.caps) <= {"north"}
-    return [
-        (cap.start - FIRST, cap.end - FIRST, cap.cap_kw) for cap in found.caps.get("north", ())
-    ], found.problem
+    spans = (span for cap in found.caps.get("north", ()) for span in cap.spans(0, NO_END))
+    return [(round(start - FIRST, 2), round(end - FIRST, 2), kw) for start, end, kw in spans], found.problem
 
 
 @pytest.mark.parametrize(
@@ -68,7 +65,7 @@ def read(body, days_later=0):
         (event([300], each="P0Y0M0DT0H30M0S"), [(0, 2, 300)]),
         (event([300], each="P9999Y"), [(0, NO_END - FIRST, 300)]),
         (event([300], [200], each="P9999Y", duration="PT1H"), [(0, 4, 300)]),
-        (event([300], start="0001-01-01T00:00:00"), [(1, 6, 300)]),
+        (event([300], start="0001-01-01T00:00:00"), [(1.33, 5.33, 300)]),
         (event([300], start="0001-01-01", each="PT0S"), []),
         (event([300], [400], duration="PT30M"), [(0, 2, 300)]),
         (event([300], [1000], duration="PT2H30M"), [(0, 4, 300), (4, 8, 1000), (8, 10, 300)]),
@@ -128,7 +125,9 @@ def test_every_moment_of_a_repeating_limit_is_under_a_cap_as_low():
         caps, _ = read(event(*([each] for each in values), each=f"PT{minutes}M", duration="P9999Y"), days)
         minute = 1440 * (days + rng.uniform(0, 7))
         asked_kw = values[int(minute // minutes) % len(values)]
-        assert min(kw for start, end, kw in caps if start <= minute / 15 < end) <= asked_kw
+        assert (
+            min(kw for start, end, kw in caps if round(3 * start) <= minute / 5 < round(3 * end)) <= asked_kw
+        )
 
 
 async def test_the_client_renews_its_token_reads_every_page_and_takes_no_failure_for_an_empty_list(tmp_path):
@@ -193,11 +192,11 @@ async def test_the_client_logs_in_to_a_token_server_that_takes_only_http_basic(t
 
 def test_an_event_that_is_partly_understood_keeps_those_caps_and_names_the_rest():
     body = event([810], [3], [300])
-    for interval, kind in zip(body["intervals"], (LIMIT, "SIMPLE", "EXPORT_CAPACITY_LIMIT"), strict=True):
+    for interval, kind in zip(body["intervals"], (LIMIT, "SIMPLE", "DISPATCH_SETPOINT"), strict=True):
         interval["payloads"][0]["type"] = kind
     body["intervals"][0]["payloads"].append({"type": "SIMPLE", "values": [3]})
     caps, problem = read(body)
-    assert caps == [(0, 4, 810), (4, 8, 500)] and "EXPORT_CAPACITY_LIMIT" in problem
+    assert caps == [(0, 4, 810), (4, 8, 500)] and "DISPATCH_SETPOINT" in problem
 
 
 def test_an_event_that_has_ended_is_not_judged():
@@ -248,10 +247,8 @@ async def test_a_server_that_refuses_the_parameters_of_3_1_is_asked_without_them
 
 
 async def test_a_changed_event_keeps_its_old_cap_only_if_its_new_limit_cannot_be_read():
-    client, clock = Store(), SimulatedClock(START.timestamp())
-    turn = await client.txn((), [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))])
-    ven = Ven3(CONFIG)
-    follower = SimpleNamespace(_client=client, _clock=clock, _openadr=CONFIG, _config=None, _ven=ven)
+    follower = await following(TWO, CONFIG, START.timestamp())
+    client, ven = follower._client, follower._ven
     for kw, units, expected, words in [
         (400, "KW", [400], "Keeping only part of"),
         (800, "KW", [800], "Keeping only part of"),
@@ -259,9 +256,9 @@ async def test_a_changed_event_keeps_its_old_cap_only_if_its_new_limit_cannot_be
         (1200, "KW", [1200], "Keeping only part of"),
     ]:
         body = event([kw], units=units)
-        body["intervals"][0]["payloads"].append({"type": "EXPORT_CAPACITY_LIMIT", "values": [50]})
-        listed = EventList("", [Event("e", partial(read_event, body, "co-op"))])
-        (problem,) = await _Follower._apply(follower, listed, TWO, turn.revision)
+        body["intervals"][0]["payloads"].append({"type": "DISPATCH_SETPOINT", "values": [50]})
+        listed = EventList("", [Event("e", partial(read_event, json.dumps(body).encode(), "co-op"))])
+        (problem,) = await follower._apply(listed, await follower._read_network())
         stored = caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
         assert [cap.cap_kw for cap in stored] == expected and problem.startswith(words)
     await ven.close()
@@ -287,7 +284,9 @@ def test_a_target_is_a_resource_by_its_type_or_by_naming_a_feeder(targets, cappe
         [1], kind="SIMPLE", targets=[{"type": kind, "values": each} for kind, each in targets.items()]
     )
     config = replace(CONFIG, resources={"co-op": "north"})
-    found = caps_of(Event("e", partial(read_event, body, "co-op")), TWO, config, START.timestamp())
+    found = caps_of(
+        Event("e", partial(read_event, json.dumps(body).encode(), "co-op")), TWO, config, START.timestamp()
+    )
     assert (list(found.caps), found.problem) == (capped, "")
 
 
@@ -311,8 +310,6 @@ def test_another_clients_event_and_an_unknown_place_beside_a_known_one_are_named
 
 @pytest.mark.parametrize("refusal", [web.HTTPBadRequest, web.HTTPForbidden])
 async def test_a_refused_request_for_targeted_events_cancels_no_cap_and_is_named(refusal):
-    client, clock = Store(), SimulatedClock(START.timestamp())
-    turn = await client.txn((), [Put(layout.OPENADR_TURN, b""), Put(layout.SETTINGS, encode(Settings(0)))])
     answers = [[event([300])]]
 
     async def page(request):
@@ -322,10 +319,10 @@ async def test_a_refused_request_for_targeted_events_cancels_no_cap_and_is_named
 
     (app := web.Application()).add_routes([web.get("/events", page)])
     async with Server(app) as server:
-        ven = Ven3(replace(CONFIG, url=str(server.make_url("/")), program_id="7"))
-        follower = SimpleNamespace(_client=client, _clock=clock, _openadr=CONFIG, _config=None, _ven=ven)
+        follower = await following(TWO, replace(CONFIG, url=str(server.make_url("/"))), START.timestamp())
+        client, ven, network = follower._client, follower._ven, await follower._read_network()
         for count in 0, 1:
-            assert len(await _Follower._apply(follower, await ven.events([]), TWO, turn.revision)) == count
+            assert len(await follower._apply(await ven.events([]), network)) == count
             assert caps_in(*await client.read(Get(layout.CAPS + "north")), FIRST)
         await ven.close()
 

@@ -14,7 +14,7 @@ from lowmere.core.protocol.price_book import DayAhead, TariffTerms
 from lowmere.core.protocol.settings import Prices
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
 from lowmere.replica.api.routes import RequestContext
-from lowmere.replica.openadr.follower import store_event_caps
+from lowmere.replica.openadr.stored_caps import store_event_caps
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
@@ -78,10 +78,10 @@ async def test_a_forced_restore_deletes_what_the_backup_had_deleted_and_keeps_wh
 
 async def test_a_forced_restore_tells_a_cancelled_event_from_a_later_one():
     older, ended = await founded(), TemporaryCap(0, 2**31, 500.0, 0, "ended")
-    await store_event_caps(older, "feeder", [ended], (), fence=0)
+    await store_event_caps(older, {"feeder": [ended]}, (), fence=0)
     lost = RequestContext("me", copy.deepcopy(older.client), None, older.clock, None)
-    await store_event_caps(lost, "feeder", [], (), fence=0)
-    await store_event_caps(older, "feeder", [ended, replace(ended, event_id="later")], (), fence=0)
+    await store_event_caps(lost, {"feeder": []}, (), fence=0)
+    await store_event_caps(older, {"feeder": [ended, replace(ended, event_id="later")]}, (), fence=0)
     await restore(older.client, await backup_of(lost), "me", NOW_S, force=True)
     assert [cap.event_id for cap in await list_caps(older, "feeder")] == ["later"]
 

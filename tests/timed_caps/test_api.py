@@ -70,7 +70,7 @@ async def test_a_cap_on_export_holds_for_its_time_and_leaves_import_alone():
     cap = NewTemporaryCap(0, time_at(NOW + 1), time_at(NOW + 3), direction="export")
     await add_cap(call, "feeder", cap, insist=True)
     outlook = await outlook_of(call)
-    assert [outlook.export_limit_at(NOW + n) for n in range(4)] == [900, 0, 0, 900]
+    assert [outlook.export_limit_at(NOW + n, NOW + n + 1) for n in range(4)] == [900, 0, 0, 900]
     assert (outlook.cap_kw, outlook_digest(outlook)) == (before.cap_kw, outlook_digest(before))
 
 

@@ -14,7 +14,6 @@ from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, cap_in_force_kw
 from lowmere.errors import UserError
 from lowmere.operator import Client
 from lowmere.provision.caps_file import read_caps
-from lowmere.replica.openadr.follower import first_lowered
 from lowmere.runtime.tables.cells import BadInput
 from tests.seeding import drawn
 
@@ -94,14 +93,15 @@ def test_a_schedule_reads_alike_however_it_is_typed(read, text):
 @pytest.mark.parametrize(
     ("typed", "hours"),
     [
-        ("10:10,14:59", ("10:00", "15:00")),
-        ("10:05,10:10", ("10:00", "10:15")),
-        ("23:59,06:01", ("23:45", "06:15")),
-        ("10:10,10:05", ("00:00", "24:00")),
+        ("10:14,14:59", ("10:10", "15:00")),
+        ("10:05,10:10", ("10:05", "10:10")),
+        ("23:59,06:01", ("23:55", "06:05")),
+        ("10:10,10:05", ("10:10", "10:05")),
+        ("10:09,10:06", ("00:00", "24:00")),
         ("24:00,00:00", ("00:00", "24:00")),
     ],
 )
-def test_times_of_day_are_widened_to_whole_quarter_hours(read, typed, hours):
+def test_times_of_day_are_widened_to_steps_of_five_minutes(read, typed, hours):
     ((request,),) = read(f"start,end,cap_kw\n{typed},5").values()
     assert request["schedule"]["periods"] == [Period(*hours, cap_kw=5)]
 
@@ -153,12 +153,3 @@ def test_rows_make_one_schedule_for_each_target_and_rows_with_dates_stay_apart(r
 def test_a_bad_row_is_named(read, text, words):
     with pytest.raises(BadInput, match=f"caps.csv.*({words})"):
         read(text)
-
-
-def test_an_events_cap_is_seen_to_lower_the_cap_once_a_schedules_lower_period_ends():
-    now, schedule = 20_000 * DAY, CapSchedule((Period("00:00", "00:30", cap_kw=10),), "UTC")
-    before, event = (
-        TemporaryCap(now, NO_END, 10, 0, schedule=schedule),
-        TemporaryCap(now, now + 8, 30, 0, "e"),
-    )
-    assert first_lowered([before], [event], now, 50) == now + 2

@@ -74,6 +74,7 @@ def cancel(
 def _listed(cap: dict[str, Any]) -> str:
     schedule = cap.get("schedule")
     figure = f"a schedule in {schedule['timezone']}" if schedule else f"{cap['cap_kw']:g} kW"
+    figure += " or more, in steps of 5 minutes," * bool(cap.get("steps_kw"))
     figure += " of export" * (cap.get("direction") == "export")
     lines = [
         f"{cap['id']}  {figure} from {cap['start']} until {cap['end'] or 'further notice'}"

@@ -219,7 +219,7 @@ class FarmApp:
             timezone=active.outlook.timezone if active.outlook else "UTC",
             currency=active.outlook.currency if active.outlook else "",
             refusal=self._refusal(),
-            own_limits=own_limits(active.outlook, machine.site.site_id, self._interval()),
+            own_limits=own_limits(active.outlook, machine.site.site_id, self._clock.now_s()),
         )
 
     def _reason(self, ceiling_kw: float | None, outlook: RoundInputs | None) -> str:

@@ -94,7 +94,7 @@ def _why_discharging(now: Situation) -> str:
         return f"to run the farm, since grid power costs more now ({now.price}) than what it has stored"
     if now.grant_kw < 0:
         return f"to relieve {now.network}, whose load is over its cap"
-    if max(now.load_kw, now.mean_load_kw) > now.bounds.site_limit_kw == now.bounds.share_kw:
+    if max(now.load_kw, now.mean_load_kw) > now.bounds.site_limit_kw <= now.bounds.share_kw:
         return "to keep within the network operator's limit for this farm"
     if now.load_kw > now.bounds.share_kw:
         return "to keep the farm within its fixed share of the feeder"

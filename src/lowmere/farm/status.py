@@ -14,10 +14,10 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
-from lowmere.core.grid.cap_schedule import Direction
+from lowmere.core.grid.cap_schedule import Direction, lowest_by_step_kw
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS
 from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.errors import UserError
 
@@ -53,15 +53,15 @@ class OwnLimit(Struct, frozen=True):
     until_s: float | None  # when it ends or changes; None if not within a week
 
 
-def own_limits(outlook: RoundInputs | None, site_id: str, now: int) -> list[OwnLimit]:
-    """The farm's own limits in interval `now`."""
-    limits = []
+def own_limits(outlook: RoundInputs | None, site_id: str, now_s: float) -> list[OwnLimit]:
+    """The farm's own limits at this time."""
+    limits, (now, past) = [], divmod(step := int(now_s // CAP_STEP_S), CAP_STEPS)
     for direction in get_args(Direction):
-        if outlook and (limit_kw := outlook.site_limit_kw(site_id, direction, now, 7 * DAY))[0] < math.inf:
+        spans = outlook.site_spans(site_id, direction) if outlook else ()
+        if (limit_kw := lowest_by_step_kw(spans, now, 7 * DAY)[past:])[0] < math.inf:
             steps = int((limit_kw != limit_kw[0]).argmax())
-            limits.append(
-                OwnLimit(direction, float(limit_kw[0]), (now + steps) * INTERVAL_S if steps else None)
-            )
+            until_s = (step + steps) * CAP_STEP_S if steps else None
+            limits.append(OwnLimit(direction, float(limit_kw[0]), until_s))
     return limits
 
 

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from lowmere.core.grid.cap_schedule import MAX_PERIODS, Direction, Period, Target
-from lowmere.core.grid.local_hours import QUARTERS, WEEKDAYS
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.local_hours import STEP_TIMES, WEEKDAYS
+from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.caps import target_problem
 from lowmere.provision.rosters import known_branch
 from lowmere.runtime.tables import cells
@@ -112,10 +112,10 @@ def _period(row: Row, cap_kw: float) -> Period:
     first, last = (row.text(key, _minute_of_day) if row.cells.get(key) else 0 for key in ("start", "end"))
     if first == last != 0:
         raise row.bad("end", f"found {row.cells['end']}; expected another time than the start")
-    first_slot, end_slot = first // 15, math.ceil(last / 15) or DAY
-    if 0 < last < first and first_slot <= end_slot:  # Widened, it leaves no quarter-hour out.
-        first_slot, end_slot = 0, DAY
-    start, end = QUARTERS[first_slot], QUARTERS[end_slot]
+    first_step, end_step = first // 5, math.ceil(last / 5) or -1
+    if 0 < last < first and first_step <= end_step:  # Widened, it leaves no step out.
+        first_step, end_step = 0, -1
+    start, end = STEP_TIMES[first_step], STEP_TIMES[end_step]
     days = row.text("days", _days) if row.cells.get("days") else None
     months = row.text("months", _months) if row.cells.get("months") else None
     return Period(start, end, tuple(WEEKDAYS[each] for each in days) if days else None, months, cap_kw=cap_kw)

@@ -67,7 +67,9 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     # Signs each message too. Off, since TLS already names the client; turn it on if the server demands it.
     # See journal/decisions/openadr.md.
     xml_signatures: bool = False
-    resources: dict[str, str] = {}  # the feeder behind each resourceID that is not a feeder's own name
+    resources: dict[
+        str, str
+    ] = {}  # by the server's name for it: a feeder's, branch's or site's id, or FEEDER/ID
     simple_levels: tuple[Fraction, Fraction, Fraction] | None = None  # of the cap, at levels 1, 2 and 3
     alarm_after_s: Annotated[float, Meta(gt=0, le=86400)] = 120.0  # how long the server may go unheard
     program_id: str | None = None  # With this, the server is one of OpenADR 3, and these may be given too:

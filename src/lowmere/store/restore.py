@@ -194,6 +194,7 @@ def _may_be_later(live: Values, saved: Values) -> Values:
         if key.startswith(layout.CAPS):
             feeder_id = layout.feeder_of(key)
             here = [each for each in own if f"{each.target}/".startswith(f"{feeder_id}/")]
+            here += [each for each in own if each.cap_ids and not each.target]  # on several feeders
             if caps := [cap for cap in _caps_in(live[key]) if any(_may_have_set(each, cap) for each in here)]:
                 later[key] = encode(caps)
         elif tariffs & {"", layout.tariff_of(key)}:

@@ -77,7 +77,9 @@ class Bounds(NamedTuple):
     export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
     export_kw: float = 0.0  # the connection that way
     needed_export_kw: float = 0.0  # what it may export with no lease, since an import cap needs that solar
-    site_limit_kw: float = math.inf  # its own timed limit, which `share_kw` and `import_kw` already include
+    site_limit_kw: float = (
+        math.inf
+    )  # its own timed limit now. `import_kw` includes it, and `share_kw` its mean
     measured_kw: float = -math.inf  # what a grant may release in place of the award, if two meters steer
 
 
@@ -217,6 +219,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
     )
+    if bounds.site_limit_kw < bounds.share_kw:  # It has fallen within this interval, so no mean can hold it.
+        draw_kw = min(draw_kw, bounds.site_limit_kw - load_kw)
     state.connection_room_kw, state.draw_room_kw = connection_kw, draw_kw if limit_kw > -np.inf else limit_kw
     power_kw = min(wanted_kw, battery.kw, connection_kw, draw_kw)
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))

@@ -9,12 +9,21 @@ import msgspec
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
-from lowmere.core.grid.cap_schedule import CapSpan, Direction, lowest_during, lowest_kw
+from lowmere.core.grid.cap_schedule import (
+    CapSpan,
+    Direction,
+    WholeSpan,
+    lowest_by_step_kw,
+    lowest_during,
+    lowest_kw,
+)
 from lowmere.core.grid.repeating_tariff import RepeatingTariff
 from lowmere.core.grid.site import DAY
+from lowmere.core.grid.time import CAP_STEPS
 
 HORIZON = DAY  # intervals that a check looks ahead
 LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
+STEPPED_HORIZON = 8  # and in which the live loop knows each 5-minute step. Later it goes by the lowest.
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
 PRICE_FADE = 6 / 7  # a day: a farm's usual prices are those of about the last week
 PLAUSIBLE = 1.3  # times the highest import price in an outlook: the most that a usual one may be
@@ -26,6 +35,7 @@ class SiteLimit(NamedTuple):
     parts: tuple[tuple[str, float], ...]  # by farm. A site's own limit has one part, of 1.
     direction: Direction
     spans: tuple[CapSpan, ...]
+    branch_id: str = ""  # whose cap they share; empty for a site's own limit
 
 
 class TariffPrices(msgspec.Struct, frozen=True):
@@ -54,21 +64,31 @@ class RoundInputs(msgspec.Struct, frozen=True):
     repeating: RepeatingTariff | None = None  # which prices every interval that has no price above
     reference_price: float = 0.0  # see the function of that name
     other_tariffs: tuple[tuple[frozenset[str], TariffPrices], ...] = ()  # each with the farms that are on it
-    branch_caps: tuple[tuple[str, CapSpan], ...] = ()  # temporary ones, each with its branch's id
+    branch_caps: tuple[tuple[str, WholeSpan], ...] = ()  # temporary ones, each with its branch's id
     export_cap_kw: float | msgspec.UnsetType = msgspec.UNSET
     later_ends: tuple[int, ...] = ()  # of `later_caps`; one that is missing lasts for good
     branches: tuple[tuple[str, float], ...] = ()  # each one's id and usual cap
     export_caps: tuple[CapSpan, ...] | msgspec.UnsetType = msgspec.UNSET  # temporary ones, of the feeder
     site_limits: tuple[SiteLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets only its own.
+    # By step from `now`, the temporary caps on import of each branch, or "", where any is within an interval.
+    stepped_caps: tuple[tuple[str, bytes], ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def export_limit_kw(self) -> float:
         """The usual export cap, or infinity if there is none."""
         return np.inf if self.export_cap_kw is msgspec.UNSET else self.export_cap_kw
 
-    def export_limit_at(self, first: int, count: int = 1) -> float:
-        """The lowest export cap in `count` intervals from `first`; infinity if there is none."""
-        return min(self.export_limit_kw, lowest_during(self.export_caps or (), first, count))
+    def export_limit_at(self, start: float, end: float) -> float:
+        """The lowest export cap between these times, in intervals; infinity if there is none."""
+        return min(self.export_limit_kw, lowest_during(self.export_caps or (), start, end))
+
+    def caps_by_step_kw(self, direction: Direction, branch_id: str, usual_kw: float) -> dict[int, float]:
+        """The next hours' caps by 5-minute step. Empty if none changes within an interval."""
+        if direction == "import":
+            steps_kw = unpack(dict(self.stepped_caps or ()).get(branch_id, b""))
+        else:
+            steps_kw = unpack(packed_steps(self.export_caps or (), self.now))
+        return dict(enumerate(steps_kw.clip(max=usual_kw).tolist(), CAP_STEPS * self.now))
 
     def export_caps_kw(self, usual_kw: float) -> Floats:
         """By slot, the export cap in the day from now."""
@@ -87,9 +107,9 @@ class RoundInputs(msgspec.Struct, frozen=True):
     def limits_by_farm(self) -> dict[str, tuple[SiteLimit, ...]]:
         """Each farm's own parts of the `site_limits`."""
         found: dict[str, tuple[SiteLimit, ...]] = {}
-        for parts, direction, spans in self.site_limits or ():
-            for site_id, part in parts:
-                found[site_id] = (*found.get(site_id, ()), SiteLimit(((site_id, part),), direction, spans))
+        for limit in self.site_limits or ():
+            for site_id, part in limit.parts:
+                found[site_id] = (*found.get(site_id, ()), limit._replace(parts=((site_id, part),)))
         return found
 
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
@@ -97,7 +117,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
         spans = [span for each, span in self.branch_caps if each == branch_id]
         return RoundInputs(self.now, self.first, b"", b"", nominal_cap_kw, b"").under(spans)
 
-    def under(self, spans: Iterable[CapSpan]) -> "RoundInputs":
+    def under(self, spans: Iterable[WholeSpan]) -> "RoundInputs":
         """These inputs with their nominal cap, and these temporary ones."""
         temporary_kw = lowest_kw(spans := list(spans), self.now, HORIZON)
         later = sorted(
@@ -138,6 +158,13 @@ class RoundInputs(msgspec.Struct, frozen=True):
             if site_id in site_ids:
                 return own.priced_by(tariff)
         return own
+
+
+def packed_steps(spans: Iterable[CapSpan], now: int) -> bytes:
+    """The lowest of these caps in each step to STEPPED_HORIZON; nothing if none is within an interval."""
+    steps_kw = lowest_by_step_kw(spans, now, STEPPED_HORIZON)
+    by_interval_kw = steps_kw.reshape(-1, CAP_STEPS)
+    return pack(steps_kw) if (by_interval_kw != by_interval_kw[:, :1]).any() else b""
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:

@@ -5,6 +5,8 @@ from typing import NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 INTERVAL_S = 900
+CAP_STEP_S = 300  # Caps may change this often. Rounds, shares and plans go by the lowest in each interval.
+CAP_STEPS = INTERVAL_S // CAP_STEP_S  # in an interval
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
 _LAST_INTERVAL = 2**28  # in the year 9625

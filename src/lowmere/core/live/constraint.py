@@ -4,7 +4,7 @@ A feeder has one on its import, one on each branch's import, and perhaps one on 
 out from the roster, the last round and the operator's caps, so a new owner gets the same ones.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +13,7 @@ from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.export import Exporters
@@ -39,6 +39,7 @@ class Constraint(NamedTuple):
     caps_kw: Sequence[float] = (0.0,) * DAY
     sold_kw: Sequence[float] = (0.0,) * DAY
     allowance_kw: Sequence[float] = (0.0,) * DAY
+    steps_kw: Mapping[int, float] = {}  # the cap by 5-minute step, where it changes within intervals
 
     @property
     def side(self) -> int:
@@ -52,14 +53,17 @@ class Constraint(NamedTuple):
 
     def cap_kw(self, at_s: float) -> float:
         """The cap in force at this time, which may be 0. All of the live loop gets it here."""
-        return self.caps_kw[slot_at(at_s)]
+        return self.steps_kw.get(int(at_s // CAP_STEP_S), self.caps_kw[slot_at(at_s)])
 
     def under(self, outlook: RoundInputs) -> "Constraint":
         """This constraint with the operator's caps by time."""
+        steps_kw = outlook.caps_by_step_kw(
+            EXPORT if self.exporters else IMPORT, self.branch_id, self.nominal_kw
+        )
         if self.exporters:
-            return self._replace(caps_kw=outlook.export_caps_kw(self.nominal_kw).tolist())
+            return self._replace(caps_kw=outlook.export_caps_kw(self.nominal_kw).tolist(), steps_kw=steps_kw)
         own = outlook.on_branch(self.branch_id, self.nominal_kw) if self.branch_id else outlook
-        return self._replace(caps_kw=caps_kw(own).tolist())
+        return self._replace(caps_kw=caps_kw(own).tolist(), steps_kw=steps_kw)
 
 
 def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:

@@ -135,7 +135,8 @@ def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) ->
     interval, into_s = divmod(tick.now_s, INTERVAL_S)
     soon_s = tick.now_s + tick.response_s + PERIOD_S + tick.clock_error_s
     last = own.log.means.intervals.get(int(interval) - 1) if into_s < tick.clock_error_s else None
-    return min(constraint.cap_kw(tick.now_s), constraint.cap_kw(soon_s), last.cap_kw if last else math.inf)
+    times_s = tick.now_s - min(tick.clock_error_s, into_s), tick.now_s, soon_s
+    return min(*map(constraint.cap_kw, times_s), last.cap_kw if last else math.inf)
 
 
 def gap_excess_kw_s(

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
+from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH, MOST_DRAW
 from lowmere.core.secagg.live.values import TICK_S
 
@@ -167,10 +167,13 @@ class IntervalMeans(Struct, omit_defaults=True):
             between, unreserved_kw = _between(last, flow), (last.unreserved_kw + flow.unreserved_kw) / 2
             interval = int(from_s // INTERVAL_S)
             turn_s = min((interval + 1) * INTERVAL_S, now_s)
+            stepped_s = max(
+                turn_s - (from_s // CAP_STEP_S + 1) * CAP_STEP_S, 0.0
+            )  # under the next step's cap
             first = MeasuredInterval(
                 turn_s - from_s,
                 last.kw,
-                self.last_cap_kw,
+                self.last_cap_kw + (cap_kw - self.last_cap_kw) * stepped_s / (turn_s - from_s),
                 *between,
                 *possible,
                 last.untold_kw,

@@ -8,36 +8,68 @@ a branch's export    its farms, each to a part of the cap in proportion to its e
 one site             that farm, at each sample
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import ClassVar
 
+import numpy as np
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from lowmere.core.grid.cap_schedule import CapSchedule, CapSpan, Direction, Target
+from lowmere.core.grid.cap_schedule import (
+    CapSchedule,
+    CapSpan,
+    Direction,
+    Target,
+    WholeSpan,
+    in_whole_intervals,
+    spans_of,
+    time_of_step,
+)
 from lowmere.core.grid.plausibility import Doubt
 from lowmere.core.grid.site import Feeder
-from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit
+from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit, packed_steps
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
 
 AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
+NO_END = 2**31  # as its `end`
 
 
 class TemporaryCap(Struct, frozen=True, omit_defaults=True):
-    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`.
 
-    FORMAT: ClassVar[int] = 3
+    Its other fields only narrow that, so whatever overlooks them is too strict, and never too loose.
+    """
+
+    FORMAT: ClassVar[int] = 4
 
     start: int
     end: int
-    cap_kw: float  # with a schedule, the lowest in that
+    cap_kw: float  # with a schedule or steps, the lowest in those
     announced: int
     event_id: str = ""  # of the network operator's OpenADR event; empty if an operator set it
     branch_id: str = ""  # of the branch that it caps; empty for the whole feeder, or for one site
-    widened_s: float = 0.0  # by which `end` is later than the event's own
+    widened_s: float = 0.0  # by which `end` is later than it was asked to be
     site_id: str = ""  # of the one site that it caps
     direction: Direction = "import"
     schedule: CapSchedule | None = None
+    skipped_steps: int = 0  # of 5 minutes, in interval `start`, before it begins
+    steps_kw: tuple[float | None, ...] = ()  # its figure in each step, if that changes; None for no cap
+
+    @classmethod
+    def between(cls, start_s: float, end_s: float, cap_kw: float, announced: int) -> "TemporaryCap":
+        """A cap on the feeder's import that is widened to steps of 5 minutes."""
+        start, skipped = divmod(int(start_s // CAP_STEP_S), CAP_STEPS)
+        end = math.ceil(min(end_s / INTERVAL_S, NO_END))
+        widened_s = float(max(end * INTERVAL_S - end_s, 0.0))
+        return cls(start, end, cap_kw, announced, widened_s=widened_s, skipped_steps=skipped)
+
+    @property
+    def steps(self) -> range:
+        """The 5-minute steps in which it holds, counted from the Unix epoch."""
+        end = CAP_STEPS * self.end - int(self.widened_s // CAP_STEP_S)
+        return range(CAP_STEPS * self.start + self.skipped_steps, end)
 
     @property
     def target(self) -> Target:
@@ -62,10 +94,17 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
         """
         if self.end <= first or end <= self.start:
             return []
+        steps = self.steps
+        if self.steps_kw:
+            lowest = max(CAP_STEPS * first - steps.start, 0)
+            steps_kw = np.array([np.inf if kw is None else kw for kw in self.steps_kw[lowest:]])
+            return spans_of(steps_kw, steps.start + lowest)
+        start, stop = time_of_step(steps.start), time_of_step(steps.stop)
         if not self.schedule:
-            return [(self.start, self.end, float(self.cap_kw))]
+            return [(start, stop, float(self.cap_kw))]
         known = self.schedule.spans(max(first, self.start), min(end, self.end))
-        return known + [(end, self.end, float(self.cap_kw))] * (end < self.end)
+        known += [(end, self.end, float(self.cap_kw))] * (end < self.end)
+        return [(max(a, start), min(b, stop), kw) for a, b, kw in known if start < b and a < stop]
 
 
 FEEDERS_IMPORT: Target = "import", "", ""
@@ -96,22 +135,25 @@ def usual_cap_kw(feeder: Feeder, direction: Direction, branch_id: str, site_id: 
 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
-    """The lowest of a feeder's own cap on import and the temporary ones that hold in interval `now`."""
+    """The lowest of a feeder's own cap on import and the temporary ones at any time in interval `now`."""
     own = (cap for cap in _known(caps, now) if cap.target == FEEDERS_IMPORT)
-    return min([cap_kw, *(kw for cap in own for start, _, kw in cap.spans(now, now + 1) if start <= now)])
+    return min([cap_kw, *(kw for cap in own for start, _, kw in cap.spans(now, now + 1) if start < now + 1)])
 
 
 def with_import_caps(outlook: RoundInputs, caps: Iterable[TemporaryCap], known_at: int) -> RoundInputs:
     """The outlook under the feeder's and its branches' caps on import, as known in interval `known_at`."""
-    end = outlook.now + LATER_HORIZON
-    spans = [
-        (cap.branch_id, span)
-        for cap in _known(caps, known_at)
-        if cap.is_checked_by_rounds
-        for span in cap.as_of(known_at).spans(outlook.now, end)
-        if span[0] < end
-    ]
-    outlook = replace(outlook, branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id))
+    end, exact = outlook.now + LATER_HORIZON, defaultdict[str, list[CapSpan]](list)
+    spans = list[tuple[str, WholeSpan]]()
+    for cap in (each for each in _known(caps, known_at) if each.is_checked_by_rounds):
+        own = [span for span in cap.as_of(known_at).spans(outlook.now, end) if span[0] < end]
+        exact[cap.branch_id] += own
+        spans += [(cap.branch_id, span) for span in in_whole_intervals(own)]
+    stepped = ((branch_id, packed_steps(own, outlook.now)) for branch_id, own in exact.items())
+    outlook = replace(
+        outlook,
+        branch_caps=tuple((branch_id, span) for branch_id, span in spans if branch_id),
+        stepped_caps=tuple(each for each in stepped if each[1]) or UNSET,
+    )
     return outlook.under(span for branch_id, span in spans if not branch_id)
 
 
@@ -145,4 +187,4 @@ def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> SiteLi
     whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), branch.uncurtailed_kw
     parts = tuple((site.site_id, site.connection_kw[1] / whole_kw) for site in sites)
     left = tuple((start, end, max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)
-    return SiteLimit(parts, "export", left)
+    return SiteLimit(parts, "export", left, branch_id)

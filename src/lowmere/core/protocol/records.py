@@ -27,7 +27,7 @@ class Record(Struct, frozen=True, array_like=True, tag=True):
 class Opened(Record, frozen=True):
     """The round has begun, on this version and these prices and caps. Updates are due by `deadline_s`."""
 
-    FORMAT: ClassVar[int] = 3
+    FORMAT: ClassVar[int] = 4
 
     base_version: int
     start_s: float  # on the feeder's clock

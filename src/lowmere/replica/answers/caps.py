@@ -19,3 +19,4 @@ class ListedCap(Struct, frozen=True):
     site_id: str = ""
     direction: Direction = "import"
     schedule: CapSchedule | None = None  # If it has one, `cap_kw` is the lowest in that.
+    steps_kw: tuple[float | None, ...] = ()  # So it is if it has a figure for each 5 minutes. None is no cap.

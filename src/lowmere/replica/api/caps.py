@@ -3,19 +3,20 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
-from lowmere.core.grid.time import MAX_SKEW_S, time_at
-from lowmere.core.protocol.caps import TemporaryCap, target_problem
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, MAX_SKEW_S
+from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
 from lowmere.replica.api.feeders import named_feeders, read_settings
-from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
+from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
     Conflict,
     Done,
@@ -49,15 +50,21 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     await named_feeders(call.client, feeder_id)
     keys = layout.FeederKeys(feeder_id)
     (roster,), stored = await call.read(keys.roster, keys.caps)
-    now, usual_kw = int(call.clock.now_s() // INTERVAL_S), decode(roster.value, Feeder).cap_kw
+    step, feeder = int(call.clock.now_s() // CAP_STEP_S), decode(roster.value, Feeder)
+    now = step // CAP_STEPS
+    caps = (cap for cap in caps_in(stored, now) if cap.steps.stop > step)
     # An event's limit is stored even if it is over the usual cap, in case that is raised.
-    caps = (cap for cap in caps_in(stored, now) if not cap.event_id or cap.cap_kw < usual_kw)
+    caps = (cap for cap in caps if not cap.event_id or _may_bind(cap, feeder))
     return [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
+
+
+def _may_bind(cap: TemporaryCap, feeder: Feeder) -> bool:
+    return bool(cap.branch_id or cap.site_id) or cap.cap_kw < usual_cap_kw(feeder, *cap.target)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator", for_networks=True)
 async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
-    """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
+    """Set or schedule a lower cap. Its times are widened to steps of 5 minutes.
 
     The live signal and farms' shares go by it from its start. If a cap on summed import starts before a
     round can be checked against it, farms go to their shares until then.
@@ -106,8 +113,8 @@ async def _add(
     before = caps_in(stored, now := new[0].announced)
     if is_load:
         schedules = Counter(cap.target for cap in before if cap.schedule)  # A restore can leave two.
-        known = {_as_asked(cap, now + 1) for cap in before if not cap.schedule or schedules[cap.target] == 1}
-        if not (new := [cap for cap in dict.fromkeys(new) if _as_asked(cap, now + 1) not in known]):
+        known = {_as_asked(cap, now_s) for cap in before if not cap.schedule or schedules[cap.target] == 1}
+        if not (new := [cap for cap in dict.fromkeys(new) if _as_asked(cap, now_s) not in known]):
             return Done(f"{feeder_id} has these caps already.")
     scheduled = {cap.target for cap in new if cap.schedule}
     replaced = [cap for cap in before if cap.schedule and cap.target in scheduled]
@@ -137,9 +144,11 @@ def _refuse_too_many(count: int) -> None:
         raise UserError(f"a feeder may have {MOST_STORED:,} caps and rows of schedules, and not {count:,}")
 
 
-def _as_asked(cap: TemporaryCap, now: int) -> TemporaryCap:
+def _as_asked(cap: TemporaryCap, now_s: float) -> TemporaryCap:
     """The cap, without what depends on when it was set."""
-    return replace(cap, start=max(cap.start, now), announced=0)
+    if cap.steps.start * CAP_STEP_S <= now_s:
+        cap = replace(cap, start=AT_ONCE, skipped_steps=0)
+    return replace(cap, announced=0)
 
 
 def _with_an_id_of_its_own(cap: TemporaryCap, others: Collection[TemporaryCap]) -> TemporaryCap:
@@ -152,13 +161,17 @@ def _with_an_id_of_its_own(cap: TemporaryCap, others: Collection[TemporaryCap]) 
 def _first_cut_s(caps: Sequence[TemporaryCap], now: int) -> float:
     """When the first of these caps that rounds must check begins."""
     spans = (span for cap in caps if cap.is_checked_by_rounds for span in cap.spans(now, now + LATER_HORIZON))
-    return min((start * INTERVAL_S for start, _, _ in spans), default=math.inf)
+    return min((int(start) * INTERVAL_S for start, _, _ in spans), default=math.inf)
+
+
+def _overlap(one: range, other: range) -> bool:
+    return one.start < other.stop and other.start < one.stop
 
 
 def _remarks(new: Sequence[TemporaryCap], kept: Sequence[TemporaryCap], feeder: Feeder) -> str:
     """Sentences on what else binds, and on what farms must hear first."""
     text, cap = "", new[0]
-    overlapping = (c for c in kept if c.target == cap.target and c.start < cap.end and cap.start < c.end)
+    overlapping = (c for c in kept if c.target == cap.target and _overlap(c.steps, cap.steps))
     if len(new) == 1 and (lower := [each for each in overlapping if each.cap_kw < cap.cap_kw]):
         text += f" A lower cap still holds: {caps_in_words(lower)}."
     firm_kw = {each.branch_id: feeder.on_branch(each).lowest_cap_kw for each in feeder.branches}
@@ -247,9 +260,10 @@ def lately_ended(items: list[Item], now: int) -> list[TemporaryCap]:
 
 
 def _shown(cap: TemporaryCap) -> ListedCap:
-    end = time_at(cap.end) if cap.end < NO_END else None
-    start, target = time_at(cap.as_of(NO_END).start), (cap.branch_id, cap.site_id, cap.direction)
-    return ListedCap(cap_id(cap), cap.cap_kw, start, end, cap.event_id, *target, cap.schedule)
+    steps, target = cap.as_of(NO_END).steps, (cap.branch_id, cap.site_id, cap.direction)
+    start = datetime.fromtimestamp(steps.start * CAP_STEP_S, UTC)
+    end = datetime.fromtimestamp(steps.stop * CAP_STEP_S, UTC) if cap.end < NO_END else None
+    return ListedCap(cap_id(cap), cap.cap_kw, start, end, cap.event_id, *target, cap.schedule, cap.steps_kw)
 
 
 def caps_in_words(caps: Sequence[TemporaryCap]) -> str:
@@ -267,4 +281,6 @@ def _in_words(cap: TemporaryCap) -> str:
         figure += f" on branch {cap.branch_id}" if cap.branch_id else f" on site {cap.site_id}"
     if cap.schedule:
         figure += f" or more, by a schedule in {cap.schedule.timezone} time,"
+    if cap.steps_kw:
+        figure += " or more, in steps of 5 minutes,"
     return f"{figure} from {shown.start:%Y-%m-%d %H:%M} UTC until {until}{event}"

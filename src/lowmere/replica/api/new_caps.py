@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.plausibility import Doubt, temporary_cap_doubts
 from lowmere.core.grid.site import Feeder, Site
-from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, target_problem, usual_cap_kw
+from lowmere.core.grid.time import CAP_STEP_S
+from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.errors import UserError
 from lowmere.replica.api.routes import NotFound
 from lowmere.runtime.clock import INTERVAL_S
 
 Time = Annotated[datetime, Meta(tz=True)]
-NO_END = 2**31
 LEAST_CAP_KW = 1.0  # A cap of 0 on summed import is taken as this, since shares and signals are parts of it.
 LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
 _BEFORE_SITE_LIMITS = re.compile(r"0\.[0-6]\b")  # Lowmere's versions
@@ -55,16 +55,13 @@ def checked(new: NewTemporaryCap, feeder: Feeder, now_s: float, timezone: str) -
         raise UserError(f"`start` is {new.start}, but must be before the year {LAST_YEAR}")
     if end_s <= max(start_s, now_s):
         raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
-    start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
-    cap = TemporaryCap(
-        int(start) if start > now else AT_ONCE,
-        end,
+    cap = TemporaryCap.between(
+        start_s if start_s // CAP_STEP_S > now_s // CAP_STEP_S else AT_ONCE,
+        math.ceil(end_s / CAP_STEP_S) * CAP_STEP_S,
         min(new.caps_kw),
-        announced=int(now) - 1,  # An owner's clock may lag.
-        branch_id=new.branch_id,
-        site_id=new.site_id,
-        direction=new.direction,
+        announced=int(now_s // INTERVAL_S) - 1,  # An owner's clock may lag.
     )
+    cap = replace(cap, branch_id=new.branch_id, site_id=new.site_id, direction=new.direction)
     _refuse_unless_lower(cap, feeder)
     least_kw = LEAST_CAP_KW if cap.is_checked_by_rounds else 0.0
     if not new.schedule:

@@ -1,4 +1,4 @@
-"""Temporary caps from the network operator, by OpenADR 2.0b. See docs/how-to/openadr.md."""
+"""Temporary caps from the network operator, by OpenADR 2.0b or 3. See docs/how-to/openadr.md."""
 
 import warnings
 

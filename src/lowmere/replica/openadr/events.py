@@ -1,22 +1,26 @@
-"""OpenADR events of any version, and the temporary caps that they mean. Nothing here does I/O."""
+"""OpenADR events of any version, and the limits that they put on each place. Nothing here does I/O."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 import msgspec
+import numpy as np
 
+from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.cap_schedule import Direction
 from lowmere.core.grid.plausibility import temporary_cap_doubts
 from lowmere.core.grid.site import MAX_AMOUNT
-from lowmere.core.protocol.caps import TemporaryCap
-from lowmere.replica.api.new_caps import LEAST_CAP_KW, NO_END
+from lowmere.replica.api.new_caps import LEAST_CAP_KW
 from lowmere.replica.config import OpenAdrConfig
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.replica.openadr.targets import Network, Place
 
 MOST_LIMITS = 2000  # in one event
 DEADLINE_S = USUAL_POLL_S = 10.0
 
-# The most kW that may be drawn; a fraction of the feeder's usual cap; or a level from 0 to 3.
+# The most kW that may flow; a fraction of the usual cap; or a level from 0 to 3.
 Kind = Literal["power", "fraction", "level"]
 
 
@@ -29,6 +33,8 @@ class Limit(NamedTuple):
     value: float
     has_unit: bool
     resources: tuple[str, ...] = ()  # if it is for only some of the event's
+    direction: Direction = "import"
+    is_default: bool = False  # It holds only at times for which no other limit is given.
 
 
 class Request(NamedTuple):
@@ -39,8 +45,9 @@ class Request(NamedTuple):
     resources_field: str = ""  # as its version calls them, for messages
     value_field: str = ""
     unread: str = ""  # a sentence about any part of it that states no cap in a known way
-    # Such as areas, by type. Those of a type count as resources if one of them names a feeder.
+    # Such as areas, by type. Those of a type count as resources if one of them names a place.
     other_targets: Sequence[Sequence[str]] = ()
+    priority: float = math.inf  # The lowest number comes first.
 
 
 class Unusable(Exception):
@@ -54,6 +61,7 @@ class Event(NamedTuple):
     read: Callable[[float], Request]  # given the time
     modification: int = 0
     wants_answer: bool = False
+    digest: bytes = b""  # If given, an event with the same one reads the same for the rest of the UTC day.
 
 
 class ServerFailure(Exception):
@@ -68,36 +76,54 @@ class EventList(NamedTuple):
     doubt: str = ""  # why it may lack some. It then cancels none.
 
 
-class EventCaps(NamedTuple):
+@dataclass(frozen=True, eq=False, slots=True)
+class Series:
+    """One event's limits on one place, in one direction."""
+
+    event_id: str
+    place: Place
+    direction: Direction
+    rank: tuple[bool, float]  # At each time, only the series of the lowest rank hold.
+    spans: Floats  # in rows: the start and the end in s, and the kW
+
+
+class Reading(NamedTuple):
     """What an event asks for. With a `problem`, there may be more that it meant."""
 
-    caps: dict[str, list[TemporaryCap]]  # by feeder; not yet `announced`
+    series: list[Series]
     problem: str = ""
     is_read: bool = True  # If not, a limit of its is not known, so the caps that it had before stay.
 
 
-def caps_of(event: Event, usual_kw: Mapping[str, float], config: OpenAdrConfig, now_s: float) -> EventCaps:
-    """The caps that an event asks for, widened to quarter-hours. `usual_kw` is each feeder's own cap."""
+def reading_of(
+    event: Event, network: Network, config: OpenAdrConfig, now_s: float, is_upgraded: bool = True
+) -> Reading:
+    """The limits that an event puts on each place."""
+    spans = defaultdict[tuple[Place, Direction, bool], list[tuple[float, float, float]]](list)
     try:
-        request, caps = event.read(now_s), dict[str, list[TemporaryCap]]()
+        request = event.read(now_s)
         problem, is_placed, bad_value = request.unread, False, ""
-        for limit in _usable(request.limits, config):
-            feeders, unknown = _targeted(limit, request, list(usual_kw), config)
-            problem, is_placed = problem or unknown, is_placed or bool(feeders)
-            for name in feeders:
-                try:
-                    cap_kw = _cap_kw(limit, request.value_field, usual_kw[name], config)
-                except Unusable as error:
-                    bad_value = bad_value or str(error)
+        for limits in _alike(_usable(request.limits, config)):
+            places, unknown = _targeted(first := limits[0], request, network)
+            problem, is_placed = problem or unknown, is_placed or bool(places)
+            for place in places:
+                if obstacle := _obstacle(place, first.direction, is_upgraded):
+                    problem = problem or obstacle
                     continue
-                if limit.kind == "power" or cap_kw < usual_kw[name]:  # The usual cap may rise past a power.
-                    caps.setdefault(name, []).append(_widened(limit, cap_kw, event.event_id))
+                found, flaw = _spans(limits, request.value_field, place, config)
+                spans[place, first.direction, first.is_default] += found
+                bad_value = bad_value or flaw
     except (Unusable, msgspec.ValidationError) as error:
-        return EventCaps({}, str(error).replace("`$.", "`"), is_read=False)
+        return Reading([], str(error).replace("`$.", "`"), is_read=False)
+    series = [
+        Series(event.event_id, place, direction, (is_default, request.priority), np.array(own))
+        for (place, direction, is_default), own in spans.items()
+        if own
+    ]
     is_lifted = bool(request.limits) and all(
         each.kind == "level" and not each.value for each in request.limits
     )
-    return EventCaps(caps, bad_value or problem, not bad_value and (is_placed or is_lifted or not problem))
+    return Reading(series, bad_value or problem, not bad_value and (is_placed or is_lifted or not problem))
 
 
 def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:
@@ -106,8 +132,9 @@ def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:
         raise Unusable(f"it has more than {MOST_LIMITS} intervals")
     lasting = [each for each in limits if each.end_s > each.start_s]
     exact = [each for each in lasting if each.kind != "level"]
+    imports = [each for each in exact if each.direction == "import" and not each.is_default]
     levels = [
-        each for each in lasting if each.kind == "level" and each.value and not _is_covered(each, exact)
+        each for each in lasting if each.kind == "level" and each.value and not _is_covered(each, imports)
     ]
     if levels and not config.simple_levels:
         raise Unusable("it has only a SIMPLE level, and `openadr.simple_levels` is not set")
@@ -122,43 +149,69 @@ def _is_covered(level: Limit, exact: list[Limit]) -> bool:
     return until_s >= level.end_s
 
 
-def _widened(limit: Limit, cap_kw: float, event_id: str) -> TemporaryCap:
-    start, end = int(limit.start_s // INTERVAL_S), math.ceil(min(limit.end_s / INTERVAL_S, NO_END))
-    return TemporaryCap(start, end, cap_kw, 0, event_id, widened_s=max(end * INTERVAL_S - limit.end_s, 0.0))
+def _alike(limits: Sequence[Limit]) -> Iterator[list[Limit]]:
+    """The limits, in groups that differ only in their times and values."""
+    groups = defaultdict[object, list[Limit]](list)
+    for each in limits:
+        groups[each.kind, each.resources, each.direction, each.is_default].append(each)
+    yield from groups.values()
 
 
-def _targeted(
-    limit: Limit, request: Request, known: list[str], config: OpenAdrConfig
-) -> tuple[list[str], str]:
-    """The feeders that a limit is for, and a sentence about any resource that is not one."""
+def _targeted(limit: Limit, request: Request, network: Network) -> tuple[list[Place], str]:
+    """The places that a limit is for, and a sentence about any resource that is not one."""
     field = request.resources_field
-    places = (
-        kind for kind in request.other_targets if any(config.resources.get(e, e) in known for e in kind)
-    )
-    named = [each for kind in places for each in kind]
+    named = [each for kind in request.other_targets if any(map(network.named, kind)) for each in kind]
     if not (resources := limit.resources or [*request.resources, *named]):
-        if len(known) > 1 and limit.kind == "power":
-            raise Unusable(f"`{field}` is missing, so its power may be for any of {len(known)} feeders")
-        return known, ""
-    feeders = {each: config.resources.get(each, each) for each in resources}
-    unknown = ", ".join(each for each, feeder_id in feeders.items() if feeder_id not in known)
-    problem = unknown and f"`{field}`: found {unknown}; expected a feeder, or one in `openadr.resources`"
-    return [each for each in known if each in feeders.values()], problem
+        if (count := len(network.feeders)) > 1 and limit.kind == "power":
+            raise Unusable(f"`{field}` is missing, so its power may be for any of {count} feeders")
+        return network.feeders, ""
+    found = {each: network.named(each) for each in resources}
+    unknown = ", ".join(each for each, places in found.items() if len(places) != 1)
+    expected = "the id of one feeder, branch or site, or a name in `openadr.resources`"
+    places = dict.fromkeys(places[0] for places in found.values() if len(places) == 1)
+    return list(places), unknown and f"`{field}`: found {unknown}; expected {expected}"
+
+
+def _obstacle(place: Place, direction: Direction, is_upgraded: bool) -> str:
+    """Why no such cap can be stored; empty if one can."""
+    if place.usual_kw(direction) is None:
+        return (
+            f"feeder {place.name} has no export cap to lower; set one with `lowmere feeders set-export-cap`"
+        )
+    if not is_upgraded and (place.site_id or direction == "export"):
+        return "caps on export or on one site need every replica to be upgraded"
+    return ""
+
+
+def _spans(
+    limits: Sequence[Limit], field: str, place: Place, config: OpenAdrConfig
+) -> tuple[list[tuple[float, float, float]], str]:
+    """Those of these like limits that are caps on this place, and a sentence about any bad value."""
+    spans, flaw, direction = list[tuple[float, float, float]](), "", limits[0].direction
+    usual_kw = place.usual_kw(direction) or 0.0
+    least_kw = LEAST_CAP_KW if direction == "import" and not place.site_id else 0.0
+    for limit in limits:
+        try:
+            cap_kw = min(max(_cap_kw(limit, field, usual_kw, config), least_kw), MAX_AMOUNT)
+        except Unusable as error:
+            flaw = flaw or str(error)
+            continue
+        if limit.kind == "power" or cap_kw < usual_kw:  # The usual cap may rise past a power.
+            spans.append((limit.start_s, limit.end_s, cap_kw))
+    return spans, flaw
 
 
 def _cap_kw(limit: Limit, field: str, usual_kw: float, config: OpenAdrConfig) -> float:
     if not 0 <= (value := limit.value) < math.inf:
-        raise Unusable(f"`{field}`: found {value:g}; expected 0 or more, since an event caps only import")
+        raise Unusable(f"`{field}`: found {value:g}; expected a limit of 0 or more")
     if limit.kind == "power":
-        cap_kw = value
-        if not limit.has_unit and (doubt := next(temporary_cap_doubts(cap_kw, usual_kw), None)):
+        if not limit.has_unit and usual_kw and (doubt := next(temporary_cap_doubts(value, usual_kw), None)):
             raise Unusable(f"`{field}` has no unit, so it is taken as kW: {doubt.sentence}")
-    elif limit.kind == "fraction":
+        return value
+    if limit.kind == "fraction":
         if value > 1:
             raise Unusable(f"`{field}`: found {value:g}; expected a fraction from 0 to 1")
-        cap_kw = value * usual_kw
-    elif value in (0, 1, 2, 3):
-        cap_kw = (1.0, *(config.simple_levels or ()))[int(value)] * usual_kw
-    else:
+        return value * usual_kw
+    if value not in (0, 1, 2, 3):
         raise Unusable(f"`{field}`: found {value:g}; expected a level of 0, 1, 2 or 3")
-    return min(max(cap_kw, LEAST_CAP_KW), MAX_AMOUNT)
+    return (1.0, *(config.simple_levels or ()))[int(value)] * usual_kw

@@ -4,15 +4,23 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from datetime import datetime, tzinfo
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from lowmere.core.grid.cap_schedule import Direction
 from lowmere.replica.openadr.events import MOST_LIMITS, Kind, Limit, Request, Unusable
 from lowmere.replica.openadr.times import end_after, has_ended, parse_time
 
-KINDS: dict[str, Kind] = {"IMPORT_CAPACITY_LIMIT": "power", "SIMPLE": "level"}
+# By payload type: the kind of limit, its direction, and whether it is a default.
+KINDS: dict[str, tuple[Kind, Direction, bool]] = {
+    "IMPORT_CAPACITY_LIMIT": ("power", "import", False),
+    "EXPORT_CAPACITY_LIMIT": ("power", "export", False),
+    "IMPORT_CAPACITY_SUBSCRIPTION": ("power", "import", True),
+    "EXPORT_CAPACITY_SUBSCRIPTION": ("power", "export", True),
+    "SIMPLE": ("level", "import", False),
+}
 NOT_PLACES = "PROGRAM_NAME", "EVENT_NAME"  # types of target
 RESOURCE = "RESOURCE_NAME"  # another
 AT_ONCE = "0001-01-01", "0000-00-00"  # starts that mean now, or just after the interval before
@@ -44,6 +52,7 @@ class _Body(Struct, rename="camel"):
     created_date_time: str | None = None
     modification_date_time: str | None = None
     duration: str | None = None  # Its intervals are cut short or repeated to fill this.
+    priority: Annotated[int, Meta(ge=0)] | None = None
     targets: list[str | _Values] | None = None
     payload_descriptors: list[_Descriptor] | None = None
     interval_period: _Period | None = None
@@ -57,12 +66,10 @@ class _Span(NamedTuple):
     payloads: list[_Values]
 
 
-def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
+def read_event(text: bytes, ven_name: str, now_s: float) -> Request:
     """What an event asks of the client with this name. Raises Unusable or a ValidationError."""
-    body = msgspec.convert(parsed, _Body)
-    # The standard leaves open whether a start of "now" is when an event was made or changed, so both hold.
-    at_once = dict.fromkeys([body.created_date_time, body.modification_date_time or body.created_date_time])
-    readings = [_limits_from(body, each, now_s) for each in at_once]
+    body = msgspec.json.decode(text, type=_Body)
+    readings = [_limits_from(body, spans, now_s) for spans in _timings(body)]
     limits = list(dict.fromkeys(limit for found, _ in readings for limit in found))
     resources, others = list[str](), defaultdict[str, list[str]](list)
     for target in body.targets or ():
@@ -72,32 +79,51 @@ def read_event(parsed: object, ven_name: str, now_s: float) -> Request:
             (resources if target.type == RESOURCE else others[target.type]).extend(map(str, target.values))
     if ven_name not in (clients := others.pop("VEN_NAME", [])):
         resources += clients
-    return Request(
-        resources, limits, "targets", "values", max(unread for _, unread in readings), list(others.values())
-    )
+    unread = max((unread for _, unread in readings), default="")
+    priority = math.inf if body.priority is None else body.priority
+    return Request(resources, limits, "targets", "values", unread, list(others.values()), priority)
 
 
-def is_over(parsed: object, ven_name: str, now_s: float) -> bool:
-    """Whether an event can be read, and asks for nothing from now on."""
+def end_of(text: bytes) -> float:
+    """When an event ends. One that can't be read never does, so that its fault is told."""
     try:
-        request = read_event(parsed, ven_name, now_s)
+        body = msgspec.json.decode(text, type=_Body)
+        return max((_end_s(body, spans) for spans in _timings(body)), default=-math.inf)
     except (Unusable, msgspec.ValidationError):
-        return False
-    return not (request.limits or request.unread)
+        return math.inf
 
 
-def _limits_from(body: _Body, at_once: str | None, now_s: float) -> tuple[list[Limit], str]:
-    """An event's limits if "now" is `at_once`, and a sentence on any payloads that state none."""
-    if not (spans := list(_spans(body, at_once))):
-        return [], ""
+def _timings(body: _Body) -> list[list[_Span]]:
+    """The event's intervals, unless it has none.
+
+    The standard leaves open whether a start of "now" is when an event was made or changed, so both hold.
+    """
+    at_once = [body.created_date_time, body.modification_date_time or body.created_date_time]
+    is_dated = body.interval_period and _time(body.interval_period.start)
+    return [
+        spans
+        for each in dict.fromkeys(at_once[: 1 if is_dated else 2])
+        if (spans := list(_spans(body, each)))
+    ]
+
+
+def _end_s(body: _Body, spans: list[_Span]) -> float:
+    if not body.duration:
+        return max(span.end_s for span in spans)
     first_s, _, zone, _ = min(spans, key=lambda span: span.start_s)
-    last_s = max(span.end_s for span in spans)
-    if has_ended(end_s := end_after(first_s, body.duration, zone) if body.duration else last_s, now_s):
+    return end_after(first_s, body.duration, zone)
+
+
+def _limits_from(body: _Body, spans: list[_Span], now_s: float) -> tuple[list[Limit], str]:
+    """An event's limits in these intervals, and a sentence on any payloads that state none."""
+    first_s, last_s = min(span.start_s for span in spans), max(span.end_s for span in spans)
+    if has_ended(end_s := _end_s(body, spans), now_s):
         return [], ""
-    limits = [limit for span in spans for limit in _limits(body, span)]
+    units = {each.payload_type: each.units for each in body.payload_descriptors or ()}
+    limits = [limit for span in spans for limit in _limits(units, span)]
     payloads = (each for span in spans for each in span.payloads)
     found = ", ".join(sorted({each.type for each in payloads if each.type not in KINDS or not each.values}))
-    unread = found and f"`payloads`: found {found}; expected values of {' or '.join(KINDS)}"
+    unread = found and f"`payloads`: found {found}; expected values of {', '.join(KINDS)}"
     if limits and body.duration:
         limits = _repeated(limits, first_s, last_s - first_s, end_s, now_s)
     return limits, unread
@@ -119,12 +145,11 @@ def _spans(body: _Body, at_once: str | None) -> Iterator[_Span]:
             yield _Span(start_s, end_s, written.tzinfo, interval.payloads)
 
 
-def _limits(body: _Body, span: _Span) -> Iterator[Limit]:
+def _limits(units: dict[str, str | None], span: _Span) -> Iterator[Limit]:
     """An interval's limits. Several values divide it evenly."""
     start_s, end_s, _, payloads = span
-    units = {each.payload_type: each.units for each in body.payload_descriptors or ()}
     for payload in (each for each in payloads if each.type in KINDS):
-        kind, unit = KINDS[payload.type], units.get(payload.type)
+        (kind, direction, is_default), unit = KINDS[payload.type], units.get(payload.type)
         if kind == "power" and unit and unit.upper() != "KW":
             raise Unusable(f"`units`: found {unit}; expected KW")
         values = msgspec.convert(payload.values, list[float])
@@ -132,7 +157,7 @@ def _limits(body: _Body, span: _Span) -> Iterator[Limit]:
             start_s + (part and (end_s - start_s) * part / len(values)) for part in range(len(values))
         ]
         for value, from_s, to_s in zip(values, starts_s, [*starts_s[1:], end_s], strict=False):
-            yield Limit(kind, from_s, to_s, value, has_unit=bool(unit))
+            yield Limit(kind, from_s, to_s, value, bool(unit), (), direction, is_default)
 
 
 def _repeated(limits: list[Limit], first_s: float, cycle_s: float, end_s: float, now_s: float) -> list[Limit]:

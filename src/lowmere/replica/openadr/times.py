@@ -2,12 +2,15 @@
 
 import math
 from datetime import UTC, datetime, tzinfo
+from functools import lru_cache
 
 import msgspec
 from isodate import parse_duration
 
 from lowmere.replica.openadr.events import Unusable
 from lowmere.runtime.clock import INTERVAL_S
+
+_length_of = lru_cache(maxsize=256)(parse_duration)  # Most of an event's intervals have the same.
 
 
 def parse_time(text: str) -> datetime:
@@ -20,7 +23,7 @@ def parse_time(text: str) -> datetime:
 def end_after(start_s: float, duration: str, zone: tzinfo | None = UTC) -> float:
     """The end of an ISO 8601 duration from `start_s`, with months by the date in `zone`. Raises Unusable."""
     try:
-        if start_s == math.inf or getattr(length := parse_duration(duration), "years", 0) >= 1000:
+        if start_s == math.inf or getattr(length := _length_of(duration), "years", 0) >= 1000:
             return math.inf  # The standard writes it as P9999Y.
         end_s: float = (datetime.fromtimestamp(start_s, zone) + length).timestamp()
     except (ValueError, OverflowError):

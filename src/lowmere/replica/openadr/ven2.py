@@ -6,7 +6,7 @@ not used: that answers events before they are stored, hides failures, and reads 
 
 import contextlib
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from uuid import uuid4
@@ -51,7 +51,7 @@ class Ven2:
         """Register again before the next request, as after a failure or another replica's turn."""
         self._ven_id = ""
 
-    async def events(self, feeder_ids: list[str]) -> EventList | None:
+    async def events(self, feeder_ids: Sequence[str], inner_ids: Sequence[str] = ()) -> EventList | None:
         """The server's whole list of events. None if it sent no list, which cancels nothing."""
         if not self._ven_id:
             await self._register()

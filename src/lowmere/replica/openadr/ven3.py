@@ -1,18 +1,22 @@
 """The OpenADR 3 client (the VEN): it logs in by OAuth 2, and lists one programme's events."""
 
+import asyncio
+import hashlib
 from base64 import b64encode
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import quote_plus
 
 import aiohttp
+import msgspec
 
 from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
-from lowmere.replica.openadr.events3 import is_over, read_event
+from lowmere.replica.openadr.events3 import end_of, read_event
+from lowmere.replica.openadr.times import has_ended
 from lowmere.runtime.clock import Clock, WallClock
 
 PAGE = 50  # the most events that the standard lets one request ask for
@@ -36,6 +40,20 @@ class _Refused(ServerFailure):
     """The server does not take this request, as one of version 3.0 may not take the parameters of 3.1."""
 
 
+class _Head(msgspec.Struct):
+    id: Any
+    targets: Any = None
+
+
+class _Listed(NamedTuple):
+    """What the list needs to know of an event."""
+
+    event_id: str
+    targets: int  # how many
+    only_target: str
+    end_s: float
+
+
 class Ven3:
     """One connection to the server. Create it inside a running event loop. Raises ServerFailure."""
 
@@ -48,6 +66,10 @@ class Ven3:
         self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
         self._takes_3_1 = False  # whether it has answered a request with that version's parameters
         self._lists_targeted_events = False  # even when the request names no target
+        self._known: dict[
+            bytes, _Listed
+        ] = {}  # by digest: the last poll's events, so that none is read twice
+        self._seen: dict[bytes, _Listed] = {}  # this poll's
 
     async def close(self) -> None:
         """Close the connection."""
@@ -57,25 +79,27 @@ class Ven3:
         """Log in again before the next request."""
         self._token = ""
 
-    async def events(self, feeder_ids: list[str]) -> EventList:
+    async def events(self, feeder_ids: Sequence[str], inner_ids: Sequence[str] = ()) -> EventList:
         """All the programme's events, but for those that have ended.
 
         A server of version 3.1 may list an event that has targets only if the request names one of them.
+        Branches and sites, the `inner_ids`, are many, so they are named only if it may be such a server.
         """
         config = self._config
         targets = sorted({config.ven_name, *config.resources, *feeder_ids})
         try:
-            found, doubt = await self._listed(targets)
+            found, doubt = await self._listed(targets, inner_ids)
         except (aiohttp.ClientError, OSError) as error:
             raise ServerFailure(str(error) or "it did not answer in time") from None
-        by_id = {str(each["id"]): partial(read_event, each, config.ven_name) for each in found}
-        return EventList("", [Event(*each) for each in by_id.items()], doubt)
+        self._known, self._seen = self._seen, {}
+        return EventList("", list({each.event_id: each for each in found}.values()), doubt)
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
-        """OpenADR 3 has no answer to an event."""
+        """OpenADR 3 has no answer to an event. No report is ever sent, even if an event asks for one."""
 
-    async def _listed(self, targets: list[str]) -> tuple[list[Any], str]:
+    async def _listed(self, targets: list[str], inner_ids: Sequence[str]) -> tuple[list[Event], str]:
         """The events, and a sentence if those that have targets may be missing."""
+        self._seen = {}
         try:
             found, shown = await self._current([ACTIVE])
         except _Refused:
@@ -83,7 +107,8 @@ class Ven3:
                 raise
             return (await self._current([]))[0], ""  # Version 3.0 hides none.
         self._takes_3_1 = True
-        self._lists_targeted_events |= bool(shown) or any(each.get("targets") for each in found)
+        self._lists_targeted_events |= any(each.targets for each in self._seen.values())
+        targets = targets if self._lists_targeted_events else list(dict.fromkeys([*targets, *inner_ids]))
         try:
             for query in _target_queries(each for each in targets if each not in shown):
                 found += (await self._current([ACTIVE, *query]))[0]
@@ -92,31 +117,41 @@ class Ven3:
             return found, "" if self._lists_targeted_events else doubt
         return found, ""
 
-    async def _current(self, query: Query) -> tuple[list[Any], set[str]]:
+    async def _current(self, query: Query) -> tuple[list[Event], set[str]]:
         """The listed events that have not ended, and the only target of each listed event that has one.
 
         Some servers list every event that they ever had, so ended ones are dropped as the pages come.
         """
-        found, shown, now_s = list[Any](), set[str](), self._clock.now_s()
-        async for event in self._all_pages(query):
-            if len(targets := event.get("targets") or []) == 1:
-                shown.add(str(targets[0]))
-            if not is_over(event, self._config.ven_name, now_s):
-                found.append(event)
+        found, shown, now_s = list[Event](), set[str](), self._clock.now_s()
+        async for text in self._all_pages(query):
+            if not (listed := self._known.get(digest := hashlib.sha256(text).digest())):
+                listed = _listed_as(text)
+                await asyncio.sleep(0)  # The API shares this process.
+            self._seen[digest] = listed
+            if listed.targets == 1:
+                shown.add(listed.only_target)
+            if not has_ended(listed.end_s, now_s):
+                found.append(
+                    Event(listed.event_id, partial(read_event, text, self._config.ven_name), digest=digest)
+                )
             if len(found) > MOST_EVENTS:
                 raise ServerFailure(f"it lists more than {MOST_EVENTS:,} events that have not ended")
         return found, shown
 
-    async def _all_pages(self, query: Query) -> AsyncIterator[Any]:
+    async def _all_pages(self, query: Query) -> AsyncIterator[bytes]:
         """Each page begins with the last event of the one before, which shows that none has moved past.
 
         Otherwise one that is deleted between two pages would hide another, whose caps would be cancelled.
         """
-        last: list[Any] = []
+        last: list[bytes] = []
         for skip in range(0, MOST_LISTED, PAGE - 1):
-            if not isinstance(page := await self._page(query, skip), list):
-                raise ServerFailure("it answered a request for events with no list")
-            if page[: len(last)] != last:
+            try:
+                page = list(
+                    map(bytes, msgspec.json.decode(await self._page(query, skip), type=list[msgspec.Raw]))
+                )
+            except msgspec.DecodeError:
+                raise ServerFailure("it answered a request for events with no list") from None
+            if list(map(_id_of, page[: len(last)])) != list(map(_id_of, last)):
                 raise ServerFailure("its list of events changed while it was read")
             for event in page[len(last) :]:
                 yield event
@@ -125,7 +160,7 @@ class Ven3:
             last = page[PAGE - 1 : PAGE]
         raise ServerFailure(f"it lists more than {MOST_LISTED:,} events; ask for old ones to be deleted")
 
-    async def _page(self, query: Query, skip: int) -> Any:
+    async def _page(self, query: Query, skip: int) -> bytes:
         had_token = bool(self._token)
         if self._config.client_secret and not had_token:
             await self._log_in(Path(self._config.client_secret).read_text().strip())
@@ -136,7 +171,7 @@ class Ven3:
         )
         async with asked as response:
             if not had_token or response.status not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
-                return await _json(response, "a request for events")
+                return await _accepted(response, "a request for events").read()
         self.forget_registration()  # Tokens expire.
         return await self._page(query, skip)
 
@@ -146,11 +181,21 @@ class Ven3:
         post, grant = partial(self._session.post, url, allow_redirects=False), {"grant_type": GRANT}
         async with post(data=grant | {"client_id": client_id, "client_secret": secret}) as response:
             if response.status not in (*REFUSALS, HTTPStatus.UNAUTHORIZED):
-                self._token = (await _json(response, LOGIN))["access_token"]
+                self._token = (await _accepted(response, LOGIN).json())["access_token"]
                 return
         basic = b64encode(f"{quote_plus(client_id)}:{quote_plus(secret)}".encode()).decode()
         async with post(data=grant, headers={"Authorization": f"Basic {basic}"}) as response:
-            self._token = (await _json(response, LOGIN))["access_token"]
+            self._token = (await _accepted(response, LOGIN).json())["access_token"]
+
+
+def _id_of(text: bytes) -> str:
+    return str(msgspec.json.decode(text, type=_Head).id)
+
+
+def _listed_as(text: bytes) -> _Listed:
+    head = msgspec.json.decode(text, type=_Head)
+    targets = head.targets if isinstance(head.targets, list) else []
+    return _Listed(str(head.id), len(targets), str(targets[0]) if targets else "", end_of(text))
 
 
 def _target_queries(targets: Iterable[str]) -> Iterator[Query]:
@@ -165,10 +210,10 @@ def _target_queries(targets: Iterable[str]) -> Iterator[Query]:
         yield query
 
 
-async def _json(response: aiohttp.ClientResponse, what: str) -> Any:
+def _accepted(response: aiohttp.ClientResponse, what: str) -> aiohttp.ClientResponse:
     if response.status != HTTPStatus.OK:
         is_refused = response.status in REFUSALS
         raise (_Refused if is_refused else ServerFailure)(
             f"it answered {what} with {response.status} {response.reason}"
         )
-    return await response.json()
+    return response

@@ -6,6 +6,7 @@ and then the compiled part of `turn` for each sample, which gives the same setpo
 """
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import BatteryResponse
@@ -18,10 +19,11 @@ from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRati
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
 from lowmere.core.control.tracking import highest_load_kw, interval_means, new_states
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw, time_of_step
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.grid.site import Site
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.curtailment import (
@@ -41,7 +43,7 @@ SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
 # The inverter's fallback is under the caps of this interval and the next, so a restart passes none. Any more
 # would cost sun, since an inverter with no timer is always held at its fallback.
 FALLBACK_INTERVALS = 2
-_ALL_TIME = range(2**31)
+_ALL_TIME = 0, 2**31
 
 
 class BatteryCommand(NamedTuple):
@@ -83,7 +85,9 @@ class BatteryController:
         self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
-        self._interval, self._knows_time = 0, True  # at the last plan or turn
+        # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
+        self._during: tuple[float, float] = 0, 1
+        self._knows_time = True
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -94,6 +98,10 @@ class BatteryController:
     def site(self) -> Site:
         """The site as it is trained, checked and steered by."""
         return self._trust.site
+
+    @property
+    def _interval(self) -> int:
+        return int(self._during[0])
 
     @property
     def shadow_kw(self) -> float:
@@ -124,7 +132,8 @@ class BatteryController:
 
     def plan(self, moment: Clocks, interval: int) -> StepInputs:
         """The plan for an interval that has been observed. It holds until the limits or mean load change."""
-        self._interval = interval
+        if interval != self._interval:
+            self._during = interval, interval + 1
         active, refusal = self._limits.active_limits(moment), self._limits.check_refusal
         demand_kw, solar_kw = self.history.at(interval)
         is_near = abs(demand_kw - solar_kw - self._planned_load_kw) <= REPLAN_AFTER * self.site.battery.kw
@@ -147,10 +156,10 @@ class BatteryController:
     def inputs(self) -> StepInputs:
         """The last plan, with a full battery as its target if the farmer wants that."""
         if not self.keeps_full:
-            return self._with_export_share(self._inputs)
+            return self._with_limits_now(self._inputs)
         kwh = self._inputs.battery.kwh
         full = self._inputs.targets._replace(keep_kwh=math.inf, from_surplus_kwh=kwh, from_grid_kwh=kwh)
-        return self._with_export_share(self._inputs._replace(targets=full))
+        return self._with_limits_now(self._inputs._replace(targets=full))
 
     @property
     def export_share_kw(self) -> float | None:
@@ -164,12 +173,17 @@ class BatteryController:
         is_limited = self.can_curtail and not self.control_state["is_shadow"]
         return is_limited and self.inverter.is_asleep and self.export_share_kw is not None
 
-    def _export_share(self, intervals: int = 1) -> ExportShare | None:
-        """Under the lowest caps in so many intervals from now; or with no sure time, in any."""
-        during = range(self._interval, self._interval + intervals) if self._knows_time else _ALL_TIME
+    def _export_share(self, intervals: int = 0) -> ExportShare | None:
+        """Under the lowest caps now, and to the end of so many intervals; or with no sure time, ever."""
+        start, end = self._during
+        during = (start, max(end, self._interval + intervals)) if self._knows_time else _ALL_TIME
         return export_share(self._trust, self._limits.outlook, self.can_curtail, self._interval, during)
 
-    def _with_export_share(self, inputs: StepInputs) -> StepInputs:
+    def _with_limits_now(self, inputs: StepInputs) -> StepInputs:
+        """With the limits that may change within an interval: the site's own on import, and any on export."""
+        if (heard := self._limits.outlook) and heard.site_limits:
+            spans = heard.site_spans(self.site.site_id, "import")
+            inputs = inputs._replace(bounds=_under_own_limit(inputs.bounds, spans, *self._during))
         if not (share := self._export_share()):
             return inputs
         bounds = inputs.bounds._replace(
@@ -192,7 +206,8 @@ class BatteryController:
     def turn(self, moment: Clocks, read: DeviceSample | Sample, clock_trouble: str = "") -> BatteryCommand:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
         sample = read if isinstance(read, Sample) else Sample.of(read, moment.uptime_s)
-        self._interval, self._knows_time = int(moment.now_s // INTERVAL_S), not clock_trouble
+        step, self._knows_time = int(moment.now_s // CAP_STEP_S), not clock_trouble
+        self._during = time_of_step(step), time_of_step(step + 1)
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
         if later := self._export_share(FALLBACK_INTERVALS):
@@ -281,6 +296,21 @@ class BatteryController:
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
         return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT), found
+
+
+def _under_own_limit(bounds: Bounds, spans: Iterable[CapSpan], start: float, end: float) -> Bounds:
+    """The bounds under a site's limit on import, between two times of one interval."""
+    steps_kw = lowest_by_step_kw(spans, interval := int(start), 1).tolist()
+    past, until = (round(CAP_STEPS * (each - interval)) for each in (start, end))
+    own_kw = min(steps_kw[past:until])
+    # A share bounds the interval's mean, in which the steps that are past had limits of their own.
+    mean_kw = own_kw + sum(kw - own_kw for kw in steps_kw[:past]) / CAP_STEPS if own_kw < math.inf else own_kw
+    return bounds._replace(
+        share_kw=min(bounds.share_kw, mean_kw),
+        import_kw=min(bounds.import_kw, own_kw),
+        site_limit_kw=own_kw,
+        measured_kw=min(bounds.measured_kw, own_kw),
+    )
 
 
 def _at_load(bounds: Bounds, planned_kw: float, load_kw: float) -> Bounds:

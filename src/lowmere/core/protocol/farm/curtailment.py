@@ -31,20 +31,18 @@ class ExportShare(NamedTuple):
 
 
 def export_share(
-    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int, during: range
+    trust: Trust, heard: RoundInputs | None, can_curtail: bool, interval: int, during: tuple[float, float]
 ) -> ExportShare | None:
-    """By its last outcome, however old, and the lowest caps that it has `heard` of `during` some intervals.
+    """By its last outcome, however old, and the lowest caps that it has `heard` of `during` some time.
 
     None with no cap.
     """
     site = trust.site
     if not (site.curtails and (can_curtail or site.export_kw)):
         return None
-    heard_kw = heard.export_limit_at(during.start, len(during)) if heard else math.inf
+    heard_kw = heard.export_limit_at(*during) if heard else math.inf
     share = _part_of_the_feeders(trust, heard_kw, can_curtail, interval)
-    own_kw = lowest_during(
-        heard.site_spans(site.site_id, "export") if heard else (), during.start, len(during)
-    )
+    own_kw = lowest_during(heard.site_spans(site.site_id, "export") if heard else (), *during)
     if own_kw == math.inf:
         return share
     most_kw = SHARED * float(own_kw)

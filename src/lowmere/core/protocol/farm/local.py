@@ -286,10 +286,8 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     With a reading that can't be trusted the battery stays idle. With no prices it has bounds, and no targets.
     """
     site, battery = farm.site, BatteryParams.of(farm.site)
-    own_kw = float(site_limit_kw(site, active.outlook, interval, 1)[0])
-    share_kw, import_kw = min(binding_share_kw(site, interval, active), own_kw), min(site.import_kw, own_kw)
-    bounds = Bounds(-math.inf, -math.inf, share_kw, float(import_kw), float(site.backup_kwh))
-    bounds = bounds._replace(site_limit_kw=own_kw)
+    share_kw = binding_share_kw(site, interval, active)
+    bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
     if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
         return StepInputs(Targets(), bounds, battery._replace(kw=0.0))
     envelope, targets = _envelope_in_force(farm, interval, active), Targets()
