@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.arguments import parser_for
+from benchmarks.many_feeders import envelopes
 from benchmarks.many_feeders.coop import Coop, uneven_sizes
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.signer import Vote
@@ -24,6 +25,7 @@ from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
 from lowmere.store.client import Get, Item, StoreUnavailable, under
 from lowmere.store.feeder_log import evidence_in
+from tests.openadr.vtn3 import Vtn3
 
 CHANGE_EVERY_S = 300  # for each feeder
 PAGE_EVERY_S = 2
@@ -120,6 +122,15 @@ async def change_caps(coop: Coop, for_s: float) -> None:
     print(f"  a change is confirmed: {spread(await asyncio.gather(*asked))}")
 
 
+async def follow_envelopes(coop: Coop, server: Vtn3, for_s: float) -> None:
+    for edition in 1, 2:
+        async with costs(coop, "a new day of limits for every feeder"):
+            stored_s, looks = await envelopes.send(coop, server, edition, CHANGE_EVERY_S)
+        print(f"  stored after: {spread(stored_s)}\n  status meanwhile: {spread(looks)}")
+    async with costs(coop, "polls that find no change"):
+        await asyncio.sleep(for_s)
+
+
 async def look(coop: Coop) -> None:
     feeder = max(coop.sizes, key=coop.sizes.__getitem__)
     for path in "status", f"feeders/{feeder}", "changes?limit=50":
@@ -151,7 +162,9 @@ async def measure(options: argparse.Namespace, folder: Path) -> None:
     async with contextlib.AsyncExitStack() as stack:
         sizes = uneven_sizes(options.farms, options.feeders, options.seed)
         coop = Coop(stack, folder, sizes, options.replicas, f"--workers={options.workers}")
-        coop.start(options.apart_ms / 1000, {"PYTHONPATH": options.source} if options.source else {})
+        server = await stack.enter_async_context(Vtn3().serving())
+        env = {"PYTHONPATH": options.source} if options.source else {}
+        coop.start(options.apart_ms / 1000, env, envelopes.table(server) * ("openadr" in options.parts))
         began_s = time.monotonic()
         await until_beating(coop, options.replicas * options.workers)
         print(
@@ -166,6 +179,8 @@ async def measure(options: argparse.Namespace, folder: Path) -> None:
             async with costs(coop, "quiet"):
                 await asyncio.sleep(options.for_s)
             await change_caps(coop, options.for_s)
+        if "openadr" in options.parts:
+            await follow_envelopes(coop, server, options.for_s)
         if "status" in options.parts:
             await look(coop)
         print(f"takeovers so far: {coop.logged('took feeder')}")
@@ -176,7 +191,7 @@ async def measure(options: argparse.Namespace, folder: Path) -> None:
 
 
 def main() -> None:
-    parser, parts = parser_for("feeders", __doc__), ["round", "changes", "status", "failures"]
+    parser, parts = parser_for("feeders", __doc__), ["round", "changes", "openadr", "status", "failures"]
     parser.add_argument("--feeders", type=int, default=1000, help="of very uneven sizes")
     parser.add_argument("--farms", type=int, default=100_000, help="in all")
     parser.add_argument("--replicas", type=int, default=5, help="each with its own store and outside copy")

@@ -68,7 +68,7 @@ class Coop:
     def cap_kw(self, feeder: str) -> int:
         return (SHARE_KW + 10) * self.sizes[feeder]
 
-    def start(self, apart_s: float, env: dict[str, str]) -> None:
+    def start(self, apart_s: float, env: dict[str, str], more_config: str = "") -> None:
         """Start every replica. A round trip between two of their stores takes `apart_s` more."""
         if apart_s:
             self._stack.enter_context(_delayed(self._ports, apart_s / 2))
@@ -77,6 +77,7 @@ class Coop:
             member = replace(config.member, listen_peer_port=moved, listen_client_port=moved + 1)
             api = ApiConfig(LOOPBACK, config.api.port)
             write_config(path, replace(config, api=api, member=member if apart_s else config.member))
+            path.write_text(path.read_text() + more_config)
             replica = ReplicaProcess.deployed(path, self.folder / f"{member.name}.log")
             replica.env = env | {"XDG_STATE_HOME": str(self.folder / "state" / member.name)}
             self._stack.callback(replica.kill)
