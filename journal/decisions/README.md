@@ -11,6 +11,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A longer horizon, and the coming congestion price](a-longer-horizon.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
+- 2027-01-10: [Demand charges: a peak limit and a reserve, on the planner that we had](demand-charges.md)
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.billing import DemandCharge, DemandTariff
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import prices
 from lowmere.core.grid.time import local_time
@@ -25,6 +26,7 @@ NIGHT = """timezone = "Asia/Kolkata"
 import_price = 0.33
 export_price = 0.06
 rates = [{start = "23:00", end = "08:00", import_price = 0.16}]
+demand = [{price_per_kw = 7.0, months = [1, 2]}]
 """
 MARKET = """timezone = "Europe/Brussels"
 import_price = 0.1
@@ -83,6 +85,10 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
             await until(lambda: all(bought(farm)[0] for farm in farms))
             assert bought(main) == 0.25
             assert bought(market) == pytest.approx(0.1 + 2 * min(EUR_PER_MWH) / 1000)
+            assert inputs(night).demand == DemandTariff(
+                "Asia/Kolkata", (DemandCharge(months=(1, 2), price_per_kw=7.0),)
+            )
+            assert not inputs(main).demand and not inputs(market).demand
             later = now + 200 * DAY  # A farm that hears nothing more still knows these.
             hours = np.array([local_time((later + n) * INTERVAL_S, "Asia/Kolkata").hour for n in range(DAY)])
             assert (

@@ -149,6 +149,16 @@ class BufferedWriter:
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
         return first, kw[:, 0], kw[:, 1], imports
 
+    async def draws_kw(self, span: range, shadow: bool) -> Floats:
+        """The mean draw in each of these intervals, written or not; NaN where unknown. Raises OSError."""
+        async with self._lock:
+            draw_kw = await asyncio.to_thread(self._database.draws_kw, span, shadow)
+            for entry in self._entries.values():
+                interval, _, covered_s, mean, _ = entry.means
+                if interval in span and covered_s >= ENOUGH_S and not entry.is_unproved:
+                    draw_kw[interval - span.start] = mean.demand_kw - mean.solar_kw + mean.battery_kw
+        return draw_kw
+
     def recording(self, dial: Connector) -> Connector:
         """A connector like `dial`, whose connections record every message that they send.
 

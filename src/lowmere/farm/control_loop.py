@@ -10,6 +10,7 @@ from lowmere.core.control.checks import DeviceChecks, Devices
 from lowmere.core.control.decide import COMMAND_TIMEOUT_S, Decision, whole_hold_s
 from lowmere.core.control.health import Condition
 from lowmere.core.control.misreadings import Misreading
+from lowmere.core.control.peak_limit import KEPT_DRAWS
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
@@ -54,7 +55,7 @@ class ControlLoop:
         self.battery.has_own_programme = self._has_own_programme
         self._clock, self._commanded_s = clock, clock.uptime_s()
         self._interval = clock.now_s() // INTERVAL_S  # of the last turn
-        self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
+        self._history_loaded_for: tuple[int, int, bool] | None = None  # see `recall`
 
     async def resume(self) -> None:
         """Take up the readings and the interval in progress, from before a restart."""
@@ -74,10 +75,17 @@ class ControlLoop:
         await self.recall()
 
     async def recall(self) -> None:
-        """Load the planner's history from the database, if the interval or the file has changed."""
+        """Load the planner's history and the month's draws, if the interval or the database has changed."""
         now = int(self._clock.now_s() // INTERVAL_S)
-        if (state := (now, self._writer.last_change_ns())) != self._history_loaded_for:
+        has_demand_charge = bool(
+            self.battery.planning.peaks.tariff(self._round_client.machine.limits.outlook)
+        )
+        if (state := (now, self._writer.last_change_ns(), has_demand_charge)) != self._history_loaded_for:
             try:
+                if has_demand_charge:
+                    month = range(now - KEPT_DRAWS, now)
+                    draw_kw = await self._writer.draws_kw(month, self._devices.is_shadow)
+                    self.battery.planning.peaks.draws.record(month.start, draw_kw)
                 self.battery.recall(*await self._writer.history(now))
                 self._history_loaded_for, self.recall_trouble = state, ""
             except OSError as error:  # The planner keeps what it has, and we try again.

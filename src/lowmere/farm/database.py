@@ -15,10 +15,12 @@ from typing import Any, Literal, NamedTuple, TypeVar
 import msgspec
 
 from lowmere.core.control.tracking import Flows, IntervalMean
+from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import EQUAL_KW, STUCK
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.errors import UserError
+from lowmere.farm.demand_charges import BilledPeak, billed_peaks, draws_kw, note_tariff
 from lowmere.farm.measured import (
     ENOUGH_S,
     KEPT_PARTS,
@@ -129,6 +131,8 @@ class FarmDatabase:
             correct(database, guesses, outlook, tariff_id)
             _prune(database, "stated", 7 * DAY)
             _prune(database, "overridden", 7 * DAY)
+            if outlook:
+                note_tariff(database, outlook)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(
@@ -218,10 +222,21 @@ class FarmDatabase:
             ]
 
     def saving(self, first: int, shadow: bool) -> float:
-        """The money saved from interval `first` on, in shadow mode or out of it."""
+        """The money saved on energy from interval `first` on, in shadow mode or out of it."""
         with self._open() as database:
             query = "SELECT total(saving) FROM measured WHERE interval >= ? AND shadow = ?"
             return float(database.execute(query, [first, shadow]).fetchone()[0])
+
+    def draws_kw(self, span: range, shadow: bool) -> Floats:
+        """The mean draw in each of these intervals; NaN where it is not known."""
+        with self._open() as database:
+            draw_kw: Floats = draws_kw(database, span, shadow)[1]
+            return draw_kw
+
+    def peaks(self, during: range, shadow: bool) -> list[BilledPeak]:
+        """The demand charges of each month whose middle is among these intervals."""
+        with self._open() as database:
+            return billed_peaks(database, during, shadow)
 
     def accounts(self, edges: Sequence[int], shadow: bool) -> list[Account]:
         """The totals from each of these intervals until the next, in shadow mode or out of it."""

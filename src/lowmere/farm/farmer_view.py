@@ -1,5 +1,6 @@
 """What the farmer is shown, on the page and in Home Assistant: local times, and money by day and month."""
 
+from collections.abc import Sequence
 from datetime import date, datetime, time, timedelta
 from itertools import groupby
 from statistics import fmean
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.time import INTERVAL_S, local_time
 from lowmere.farm.database import Account, FarmDatabase, Total
+from lowmere.farm.demand_charges import BilledPeak
 from lowmere.farm.reason import IDLE_KW, action_of
 from lowmere.farm.status import PlannedStep, RunningStatus
 
@@ -37,6 +39,7 @@ class FarmerView(NamedTuple):
     live_months: dict[date, Account]  # in shadow mode, what was really saved before; else empty
     sent: list[Total]
     problems: list[str]
+    peaks: Sequence[BilledPeak] = ()  # this month's demand charges, which `months` includes and `days` don't
 
 
 def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> FarmerView:
@@ -45,15 +48,17 @@ def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> Far
     days = [now.date() + timedelta(offset) for offset in range(1 - DAYS, 2)]
     months = [_month_after(now.date(), offset) for offset in range(1 - MONTHS, 2)]
     try:
-        earlier = _accounts(replace(live, shadow=False), logbook, months) if live.shadow else {}
-        figures = _accounts(live, logbook, days), _accounts(live, logbook, months), earlier, logbook.totals()
+        earlier = _months(replace(live, shadow=False), logbook, months) if live.shadow else {}
+        figures = _accounts(live, logbook, days), _months(live, logbook, months), earlier, logbook.totals()
+        peaks = peaks_of_month(live, logbook, months[-2])
     except OSError as error:
-        figures, troubles["logbook"] = ({}, {}, {}, []), str(error)
+        figures, peaks, troubles["logbook"] = ({}, {}, {}, []), [], str(error)
     contact = [_lost_contact(live)] if troubles.pop("link", None) else []
     if live.fallback:
         cause = "" if contact else f", since {live.fallback}"
         contact.append(f"The farm keeps within its fixed share of the feeder for now{cause}.")
-    return FarmerView(live, now, *figures, contact + [f"{part}: {words}" for part, words in troubles.items()])
+    problems = contact + [f"{part}: {words}" for part, words in troubles.items()]
+    return FarmerView(live, now, *figures, problems, peaks)
 
 
 def _lost_contact(live: RunningStatus) -> str:
@@ -76,6 +81,11 @@ def days_of_month(live: RunningStatus, logbook: FarmDatabase, month: date) -> di
     return _accounts(live, logbook, [month + timedelta(offset) for offset in range(count + 1)])
 
 
+def peaks_of_month(live: RunningStatus, logbook: FarmDatabase, month: date) -> list[BilledPeak]:
+    """A month's demand charges. Raises OSError."""
+    return logbook.peaks(range(*_intervals(live, [month, _month_after(month, 1)])), live.shadow)
+
+
 def plan_spans(plan: list[PlannedStep]) -> list[Span]:
     """The plan, with neighbouring steps of one action joined."""
     spans = []
@@ -91,7 +101,19 @@ def _month_after(day: date, months: int) -> date:
     return date(year, month + 1, 1)
 
 
-def _accounts(live: RunningStatus, logbook: FarmDatabase, edges: list[date]) -> dict[date, Account]:
+def _months(live: RunningStatus, logbook: FarmDatabase, edges: list[date]) -> dict[date, Account]:
+    def with_peaks(month: date, account: Account) -> Account:
+        on_demand = sum(each.saving for each in peaks_of_month(live, logbook, month))
+        return account._replace(saving=account.saving + on_demand)
+
+    return {month: with_peaks(month, account) for month, account in _accounts(live, logbook, edges).items()}
+
+
+def _intervals(live: RunningStatus, days: list[date]) -> list[int]:
     zone = ZoneInfo(live.timezone)
-    intervals = [int(datetime.combine(day, time(), zone).timestamp() // INTERVAL_S) for day in edges]
+    return [int(datetime.combine(day, time(), zone).timestamp() // INTERVAL_S) for day in days]
+
+
+def _accounts(live: RunningStatus, logbook: FarmDatabase, edges: list[date]) -> dict[date, Account]:
+    intervals = _intervals(live, edges)
     return dict(reversed(list(zip(edges, logbook.accounts(intervals, live.shadow), strict=False))))

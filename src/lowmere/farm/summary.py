@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY
 from lowmere.farm.config import FarmConfig
@@ -43,7 +44,7 @@ class Saving(Struct, frozen=True):
 
     day: float
     week: float
-    in_all: float
+    in_all: float  # Only this has the saving on demand charges, which go by the month.
 
 
 class FarmSummary(Struct, frozen=True):
@@ -67,6 +68,8 @@ def summarise_farm(config: FarmConfig, now_s: float, messages: int | None) -> Fa
     shadow, troubles = (live.shadow, dict(live.troubles)) if live else (config.shadow, {})
     try:
         saving = Saving(*(logbook.saving(first, shadow) for first in (now - DAY + 1, now - 7 * DAY + 1, 0)))
+        peaks = logbook.peaks(range(now + 31 * DAY), shadow)
+        saving = replace(saving, in_all=saving.in_all + sum(each.saving for each in peaks))
         pending = left.messages if (left := PendingFile(folder).load()) else []
         totals, sent = logbook.totals(pending), logbook.messages(messages, pending)
     except OSError as error:

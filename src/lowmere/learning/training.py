@@ -6,6 +6,7 @@ import numpy as np
 
 from lowmere.core.control.planner import CELLS, BatteryParams, PlanInputs, follow
 from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.billing import bill
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.learning.interface import Model, Yesterday
 from lowmere.learning.update import ALPHA, MAX_STEP, LocalUpdate
@@ -74,7 +75,7 @@ class Rerun:
         )
         charging_kw, draw_kw = np.maximum(power_kw, 0), day.net_kw + power_kw
         wear = battery.wear_per_kwh * (charging_kw - power_kw).sum()
-        saving = (self._bill(day.net_kw) - self._bill(draw_kw) - wear) / INTERVALS_PER_HOUR + end - start
+        saving = self._bill(day.net_kw) - self._bill(draw_kw) - wear / INTERVALS_PER_HOUR + end - start
         over_room_kwh, over_share_kwh = (
             np.minimum(np.maximum(draw_kw - limit_kw, 0), charging_kw) / INTERVALS_PER_HOUR
             for limit_kw in (day.own_limit_kw[:DAY], self._site.share_kw)
@@ -90,7 +91,7 @@ class Rerun:
         for start, situation in zip(range(0, DAY, REPLAN), self._situations, strict=True):
             plan = self._model.plan(parameters, situation, self._inputs(start, limit_kw), REPLAN)
             # As on a real day, the congestion price shapes the plan but stops no charging.
-            steps, inputs = slice(start, start + REPLAN), PlanInputs(*plan.inputs[:-1])
+            steps, inputs = slice(start, start + REPLAN), plan.inputs._replace(congestion_price=np.zeros(DAY))
             (power_kw[steps],), (stored_kwh,) = follow(
                 plan.values, day.net_kw[None, steps], inputs, self._battery, stored_kwh
             )
@@ -104,4 +105,4 @@ class Rerun:
 
     def _bill(self, draw_kw: Floats) -> float:
         bought, sold = self._yesterday.tariff
-        return float((np.where(draw_kw > 0, bought[:DAY], sold[:DAY]) * draw_kw).sum())
+        return float(bill(draw_kw, bought[:DAY], sold[:DAY]).sum())

@@ -127,13 +127,17 @@ class InputReview:
         usual_price: float = USUAL_PRICE,
         peaks_kw: Mapping[str, float] | None = None,
         branches: Path | None = None,
+        more: Sequence[str] = (),
     ) -> None:
-        """Reviews the files that `read_rosters` reads. `peaks_kw` has each site's highest reading, if any."""
+        """Reviews the files that `read_rosters` reads, whose sites may have `more` columns.
+
+        `peaks_kw` has each site's highest reading, if any.
+        """
         paths, site_places = [sites] if isinstance(sites, Path) else sites, dict[str, str]()
         feeders = rosters_as_written(feeders_path, paths, branches)
         self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
         for sites_path in paths:
-            self.columns(sites_path, SITE_COLUMNS, KNOWN_SITE_COLUMNS)
+            self.columns(sites_path, SITE_COLUMNS, (*KNOWN_SITE_COLUMNS, *more))
             site_places |= _places(sites_path, "site_id")
         feeder_places = _places(feeders_path, "feeder_id")
         for feeder in feeders:

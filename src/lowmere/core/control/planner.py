@@ -18,6 +18,9 @@ A farm can't import while it has a surplus to export. So where export pays more 
 gives up the surplus first, and is priced at the mix of the two. The battery gets levels of charge for three
 mixes, up to the dearest that any kWh is worth. It rounds the surplus's part up, so it never pays too much.
 
+With a demand charge the draw stays under a peak limit: load above it must be met from the battery, and the
+kWh of a reserve are worth more than any price. `peak_limit.py` chooses both.
+
 In this file a `step` is an interval of the plan, counted from now, and `net_kw` is the farm's load.
 """
 
@@ -33,6 +36,7 @@ CELLS = 64  # a marginal value is kept for each 64th of the battery
 TIE = 1e-7  # between equal prices act now: later is less certain
 _STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
 MIXING = 0.05  # the chance, in each interval, that the day turns into another scenario
+RESERVE_WORTH = 2.0  # times the day's highest price, so that a reserve is bought at any hour, and bid for
 _GOLDEN = 0.618  # Its multiples' fractions lie evenly between 0 and 1, however many there are.
 _PAD = CELLS + 2  # cells on each side of a row, which stand for less than empty and more than full
 _BEYOND = 1e30  # the value of a kWh in those
@@ -46,6 +50,8 @@ class PlanInputs(NamedTuple):
     import_limit_kw: Floats
     required_discharge: Floats
     congestion_price: Floats = np.zeros(DAY)  # added to the price of charging from the grid
+    peak_limit_kw: Floats = np.full(DAY, np.inf)  # the draw above which a demand charge would rise
+    reserve_kwh: Floats = np.zeros(DAY)  # to hold at each interval's end, in order to keep under that
 
 
 class BatteryParams(NamedTuple):
@@ -87,6 +93,7 @@ class Targets(NamedTuple):
     more_surplus_kwh: float = 0.0
     most_surplus_kwh: float = 0.0
     surplus_part: float = 0.0
+    peak_limit_kw: float = np.inf  # Keep the interval's mean draw under this, whatever the levels.
 
 
 @numba.njit(cache=True, fastmath=True)
@@ -104,13 +111,18 @@ def marginal_values(net_kw, inputs, battery, steps, leftover=None):  # type: ign
     # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
     dearest = inputs.import_price.max()
     required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
+    reserve_worth = RESERVE_WORTH * np.abs(inputs.import_price).max() + battery.wear_per_kwh + 2 * TIE
     for step in range(DAY - 1, -1, -1):
+        for cell in range(min(int(np.ceil(inputs.reserve_kwh[step] / battery.kwh * CELLS)), CELLS)):
+            for scenario in range(len(rows)):
+                rows[scenario, cell] = max(rows[scenario, cell], reserve_worth)
         _mix(rows, mean, later)
         if step < steps:
             for cell in range(CELLS):
                 values[step, cell] = mean[cell]
         surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
-        limits = inputs.import_limit_kw[step], inputs.required_discharge[step]
+        peak_limit_kw = min(inputs.peak_limit_kw[step], _BEYOND)
+        limits = inputs.import_limit_kw[step], inputs.required_discharge[step], peak_limit_kw
         congestion = inputs.congestion_price[step] / battery.efficiency
         for scenario in range(len(rows)):
             filled, stored, drained, required = _moves(net_kw[scenario, step], limits, battery)
@@ -200,10 +212,10 @@ def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
 @numba.njit(cache=True, inline="always")
 def _moves(net_kw, limits, battery):  # type: ignore[no-untyped-def]
     """In cells: the most to charge, in all and from surplus; the discharge that may be, and that must be."""
-    import_limit_kw, required_discharge = limits
-    room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
+    import_limit_kw, required_discharge, peak_limit_kw = limits
+    room_kw = max(0.0, min(battery.kw, min(import_limit_kw, peak_limit_kw) - net_kw))
     load_kw = min(battery.kw, max(net_kw, 0.0))
-    required_kw = min(load_kw, required_discharge * max(net_kw, 0.0))
+    required_kw = min(load_kw, max(required_discharge * max(net_kw, 0.0), net_kw - peak_limit_kw))
     cells_in = CELLS / battery.kwh / INTERVALS_PER_HOUR * battery.efficiency
     cells_out = cells_in / battery.efficiency**2
     return (
@@ -264,6 +276,7 @@ def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
         more,
         most,
         surplus_part,
+        inputs.peak_limit_kw[step],
     )
 
 
@@ -271,17 +284,18 @@ def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
 def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # type: ignore[no-untyped-def]
     """The battery's kW that reaches the targets in the part of the interval that is `left`.
 
-    It never charges above the import limit and never discharges into the grid.
+    It never charges above the import limit or the peak limit, and never discharges into the grid.
     """
     kw_in, kw_out = (
         INTERVALS_PER_HOUR / battery.efficiency / left,
         INTERVALS_PER_HOUR * battery.efficiency / left,
     )
     wanted_kw = max((stored_kwh - targets.keep_kwh) * kw_out, targets.required_discharge * max(net_kw, 0.0))
+    wanted_kw = max(wanted_kw, net_kw - targets.peak_limit_kw)
     discharge_kw = min(battery.kw, max(net_kw, 0.0), stored_kwh * kw_out, wanted_kw)
     if discharge_kw > 0:
         return -discharge_kw
-    room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
+    room_kw = max(0.0, min(battery.kw, min(import_limit_kw, targets.peak_limit_kw) - net_kw))
     is_grid_cheaper = targets.export_price > targets.import_price
     if net_kw < 0 and is_grid_cheaper and targets.from_grid_kwh > targets.from_surplus_kwh:
         return _mixed_kw(targets, stored_kwh, -net_kw, room_kw, kw_in)

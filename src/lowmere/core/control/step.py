@@ -12,6 +12,7 @@ fallback allowance otherwise:
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
     battery <= room(share)                            in fallback
     battery <= max(0, import_kw - load)               a fuse knows no means
+    battery <= room(peak limit)                       with a demand charge; see peak_limit.py
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
@@ -165,6 +166,10 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     limit_kw = bounds.award_kw if state.releases_awards else bounds.allowance_kw
     load_kw, left = _load_range_kw(state)[1], _left(state)
     usable_kwh = min(max(sample.stored_kwh - bounds.backup_kwh, 0.0), battery.kwh)
+    if targets.peak_limit_kw < np.inf:  # It is on the interval's mean, so what was drawn over it is made up.
+        pace = state.mean[COVERED] / INTERVAL_S / left
+        figures = targets[:-1] + (_room_kw(state, 0.0, targets.peak_limit_kw, pace),)  # noqa: RUF005
+        targets = Targets(*figures)
     planned_kw, needed_kw = move_kw(targets, usable_kwh, load_kw, limit_kw, battery, left), -math.inf
     slack_kwh = min(REFILL_SLACK * (battery.kwh + bounds.backup_kwh), battery.kwh)  # All backup can't cycle.
     short_kwh = bounds.backup_kwh - max(sample.stored_kwh, 0.0)
@@ -174,6 +179,7 @@ def step(state, sample, inputs, least_kw=-math.inf):  # type: ignore[no-untyped-
     state.is_refilling = short_kwh > 0 and (state.is_refilling > 0 or is_used or short_kwh > slack_kwh)
     if state.is_refilling:
         needed_kw = short_kwh * INTERVALS_PER_HOUR / battery.efficiency / left
+        needed_kw = min(needed_kw, max(targets.peak_limit_kw - load_kw, 0.0))
     if least_kw > 0 or state.is_shedding:
         filling_kw = (battery.kwh - usable_kwh) / battery.efficiency * 3600 / BACKUP_TAPER_S
         needed_kw = max(needed_kw, min(least_kw, filling_kw))

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.billing import DemandTariff
 from lowmere.core.grid.cap_schedule import (
     CapSpan,
     Direction,
@@ -44,6 +45,7 @@ class TariffPrices(msgspec.Struct, frozen=True):
     import_price: bytes = b""
     export_price: bytes = b""
     repeating: RepeatingTariff | None = None
+    demand: DemandTariff | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundInputs(msgspec.Struct, frozen=True):
@@ -72,6 +74,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
     site_limits: tuple[SiteLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets only its own.
     # By step from `now`, the temporary caps on import of each branch, or "", where any is within an interval.
     stepped_caps: tuple[tuple[str, bytes], ...] | msgspec.UnsetType = msgspec.UNSET
+    demand: DemandTariff | msgspec.UnsetType = msgspec.UNSET  # the tariff's demand charges
 
     @property
     def export_limit_kw(self) -> float:

@@ -10,13 +10,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import product
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import numpy as np
-from msgspec import UNSET, Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
+from lowmere.core.grid.billing import DemandCharges, DemandTariff
 from lowmere.core.grid.currencies import lacks_exchange_rate
 from lowmere.core.grid.plausibility import (
     COLUMNS,
@@ -36,6 +37,7 @@ from lowmere.core.protocol.settings import Prices, known_prices, outlook_at, rou
 MARKET = "market:"  # starts the name under which a market's prices are stored
 MAX_DAYS = 1000  # of prices in one load, counting each tariff's: as many as fit in one transaction
 TOO_MANY_DAYS = f"load at most {MAX_DAYS} days at a time, counting each tariff's"
+HOURS_A_MONTH = 730
 Factor = Annotated[float, Meta(ge=0, le=1000)]
 
 
@@ -60,6 +62,16 @@ class DayAhead(Struct, frozen=True, forbid_unknown_fields=True):
     area: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,40}$")]  # the bidding zone, such as IE_SEM
     import_factor: Factor = 1.0  # which holds any tax, losses and exchange rate
     export_factor: Factor = 0.0
+    # For a supplier that bills each hour, or half, at the market's mean price in it. If not stated, 15.
+    billed_minutes: Literal[15, 30, 60] | UnsetType = UNSET
+
+    def added_prices(self, day: Prices) -> Floats:
+        """What a day of the market's prices adds to the import and the export rates, in two rows."""
+        period = (day.first + np.arange(day.rows.shape[1])) * 15 // (self.billed_minutes or 15)
+        period -= period[:1]
+        means = np.array([np.bincount(period, row) / np.bincount(period) for row in day.rows])
+        added: Floats = means[:, period] * [[self.import_factor], [self.export_factor]]
+        return added
 
     @property
     def market(self) -> str:
@@ -70,8 +82,11 @@ class DayAhead(Struct, frozen=True, forbid_unknown_fields=True):
 class TariffTerms(RepeatingTariff, frozen=True):
     """A tariff that needs no loading of prices: repeating rates, to which a market's prices may be added."""
 
+    FORMAT: ClassVar[int] = 2
+
     day_ahead: DayAhead | None = None
     currency: str = ""  # if stated, it must be the co-op's
+    demand: DemandCharges | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -79,6 +94,16 @@ class TariffTerms(RepeatingTariff, frozen=True):
             checked_currency(self.currency)
         except ValueError as error:
             raise ValueError(f"`currency`: {error}") from None
+
+    @property
+    def demand_tariff(self) -> DemandTariff | UnsetType:
+        """Its demand charges, as a farm is sent them."""
+        return DemandTariff(self.timezone, self.demand) if self.demand else UNSET
+
+    @property
+    def fits_format_1(self) -> bool:
+        """Whether a replica of the last release can read it."""
+        return self.demand is UNSET and (not self.day_ahead or self.day_ahead.billed_minutes is UNSET)
 
     @property
     def repeating(self) -> RepeatingTariff | None:
@@ -95,6 +120,9 @@ def terms_doubts(terms: TariffTerms, usual_price: float) -> Iterator[Doubt]:
         if abs(price := getattr(rate, key) or 0.0) > SPIKE * usual_price:
             found = f"found {price:g}; expected at most {SPIKE * usual_price:g}"
             yield Doubt(place + key, f"{found} where a kWh usually costs {usual_price:g}. Is it in cents?")
+    for number, charge in enumerate(terms.demand or ()):
+        if doubt := demand_price_doubt(charge.price_per_kw, usual_price):
+            yield Doubt(f"demand[{number}].price_per_kw", doubt)
     if not terms.day_ahead and terms.export_price > terms.import_price:
         found = f"found {terms.export_price:g}; expected at most the import_price"
         yield Doubt("export_price", f"{found} of {terms.import_price:g}. Are they swapped?")
@@ -105,6 +133,14 @@ def terms_doubts(terms: TariffTerms, usual_price: float) -> Iterator[Doubt]:
         if (factor := getattr(terms.day_ahead, key, 0.0)) and not least <= factor <= most:
             found = f"found {factor:g}; expected 0, or {least:g} to {most:g}"
             yield Doubt(f"day_ahead.{key}", f"{found}. The market's price is already per kWh.")
+
+
+def demand_price_doubt(price_per_kw: float, usual_price: float) -> str:
+    """What looks wrong in a demand charge's price, if it is more than a kW costs in energy all month."""
+    if price_per_kw <= (most := HOURS_A_MONTH * usual_price):
+        return ""
+    found = f"found {price_per_kw:g}; expected at most {most:g} where a kWh usually costs {usual_price:g}"
+    return f"{found}. Is it in cents, or for a year? Give the price for a month."
 
 
 def _sign_doubts(terms: TariffTerms) -> Iterator[Doubt]:
@@ -179,6 +215,7 @@ class PriceBook:
             timezone=self.timezone,
             currency=self.currency,
             repeating=self._repeating(MAIN_TARIFF),
+            demand=self._demand(MAIN_TARIFF),
             other_tariffs=others,
             branches=tuple((each.branch_id, float(each.cap_kw)) for each in feeder.branches),
             export_cap_kw=UNSET if feeder.export_cap_kw is None else float(feeder.export_cap_kw),
@@ -190,7 +227,10 @@ class PriceBook:
 
     def _for_round(self, tariff_id: str, now: int, known_at: int) -> TariffPrices:
         dated = round_prices(self._dated(tariff_id), now, known_at)
-        return replace(dated, repeating=self._repeating(tariff_id))
+        return replace(dated, repeating=self._repeating(tariff_id), demand=self._demand(tariff_id))
+
+    def _demand(self, tariff_id: str) -> DemandTariff | UnsetType:
+        return self.terms[tariff_id].demand_tariff if tariff_id in self.terms else UNSET
 
     def _repeating(self, tariff_id: str) -> RepeatingTariff | None:
         return self.terms[tariff_id].repeating if tariff_id in self.terms else None
@@ -201,7 +241,7 @@ class PriceBook:
         terms = self.terms.get(tariff_id)
         if terms and (day_ahead := terms.day_ahead) and not self.currency_problem(terms):
             for day in (day for day in self.days if day.tariff_id == day_ahead.market):
-                added = day.rows * [[day_ahead.import_factor], [day_ahead.export_factor]]
+                added = day_ahead.added_prices(day)
                 bought, sold = terms.prices(day.first, added.shape[1]) + added
                 blocks.append(Prices(day.first, pack(bought), pack(sold), day.announced))
         return blocks + [day for day in self.days if day.tariff_id == tariff_id]

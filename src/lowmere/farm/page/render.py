@@ -3,12 +3,13 @@
 import csv
 import io
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import date, timedelta
 from html import escape
 
 from lowmere.core.grid.time import local_time
 from lowmere.farm.database import Account
+from lowmere.farm.demand_charges import BilledPeak
 from lowmere.farm.farmer_view import FarmerView, plan_spans
 from lowmere.farm.keep_full import LONGEST_S
 from lowmere.farm.page.sent import SENT_GROUPS
@@ -65,15 +66,29 @@ def notice(sentence: str) -> str:
     )
 
 
-def statement(site_id: str, live: RunningStatus, days: dict[date, Account]) -> str:
-    """A month as CSV: a row for each day on which the farm ran, and their total."""
-    writer = csv.writer(text := io.StringIO())
-    writer.writerow(["farm", "day", "mode", "currency", *Account._fields])
+def statement(
+    site_id: str, live: RunningStatus, days: dict[date, Account], peaks: Sequence[BilledPeak] = ()
+) -> str:
+    """A month as CSV: a row for each day on which the farm ran, one for each demand charge, and the total."""
+    columns = [
+        "farm",
+        "day",
+        "mode",
+        "currency",
+        *Account._fields,
+        *(BilledPeak._fields[:2] if peaks else ()),
+    ]
+    (writer := csv.DictWriter(text := io.StringIO(), columns)).writeheader()
     total = Account(*map(sum, zip(*days.values(), strict=True)))
-    ran = [(day, account) for day, account in sorted(days.items()) if account.measured_h]
-    for day, account in [*ran, ("total", total)]:
+    rows: list[tuple[date | str, Account | BilledPeak]] = [
+        *((day, account) for day, account in sorted(days.items()) if account.measured_h),
+        *(("demand charge", peak) for peak in peaks),
+        ("total", total._replace(saving=total.saving + sum(peak.saving for peak in peaks))),
+    ]
+    for day, row in rows:
         names = as_text_cell(site_id), day, "shadow" if live.shadow else "live", as_text_cell(live.currency)
-        writer.writerow([*names, *(f"{figure:z.2f}" for figure in account)])
+        figures = {name: f"{figure:z.2f}" for name, figure in row._asdict().items()}
+        writer.writerow(dict(zip(columns, names, strict=False)) | figures)
     return text.getvalue()
 
 
@@ -122,7 +137,8 @@ def _switch(view: FarmerView) -> str:
         f'<input name="until" type="datetime-local" required min="{soonest:{FORM_TIME}}" '
         f'max="{latest:{FORM_TIME}}" value="{view.now + timedelta(1):{FORM_TIME}}"></label>'
         "<button>Keep full</button></form><small>As before a storm. It charges at any price, but only as "
-        "fast as the feeder has room for, so start early.</small>"
+        "fast as the feeder has room for, so start early."
+        f"{' It may raise the demand charge.' * bool(view.peaks)}</small>"
     )
 
 
@@ -161,6 +177,11 @@ def _saving(view: FarmerView) -> str:
         '<p class="problem">In shadow mode these are estimates, and nothing is really saved.</p>'
         * view.live.shadow
         + _figures({"today": money(view.days[today]), "this month": money(view.months[today.replace(day=1)])})
+        + "".join(
+            f"<p>This month's demand charge is for {each.peak_kw:.1f} kW so far, against "
+            f"{each.idle_peak_kw:.1f} kW with an idle battery. The month's saving includes that.</p>"
+            for each in view.peaks
+        )
         + _table(("Day", "Battery gave", "Saving"), days)
         + _table(("Month", "Statement", "Saving"), months)
         + "<small>Against an idle battery, after wear. Energy counts as a cost until it is used, so the "

@@ -19,7 +19,7 @@ from lowmere.core.grid.time import checked_timezone
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, PageConfig
 from lowmere.farm.database import FarmDatabase
-from lowmere.farm.farmer_view import FarmerView, days_of_month
+from lowmere.farm.farmer_view import FarmerView, days_of_month, peaks_of_month
 from lowmere.farm.keep_full import set_keep_full
 from lowmere.farm.page import render
 from lowmere.farm.page.login import CERTIFICATE, SESSION_S, Login
@@ -144,9 +144,10 @@ class FarmPage:
         month, live = date.fromisoformat(f"{request.match_info['month']}-01"), (await self._view()).live
         live = replace(live, shadow=live.shadow and request.query.get("mode") != "live")
         days = await asyncio.to_thread(days_of_month, live, FarmDatabase(self._data_dir), month)
+        peaks = await asyncio.to_thread(peaks_of_month, live, FarmDatabase(self._data_dir), month)
         headers = {"Content-Disposition": f'attachment; filename="lowmere-{month:%Y-%m}.csv"'}
         return web.Response(
-            text=render.statement(self._site_id, live, days), content_type="text/csv", headers=headers
+            text=render.statement(self._site_id, live, days, peaks), content_type="text/csv", headers=headers
         )
 
     async def _log_in(self, request: web.Request) -> web.Response:

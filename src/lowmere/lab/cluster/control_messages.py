@@ -12,6 +12,7 @@ from typing import Self, cast
 
 from msgspec import Struct
 
+from lowmere.core.grid.billing import DemandTariff
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.live.status import LiveStatus
@@ -61,6 +62,7 @@ class HostedFarm(Struct, frozen=True):
     place: int  # among its feeder's installed farms
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
     can_curtail: bool = False  # Its inverter is set up for that, since it is under a cap on export.
+    demand_tariff: DemandTariff | None = None  # if the fleet gives it a `demand_price` of its own
 
 
 class Assign(ControlMessage, frozen=True):

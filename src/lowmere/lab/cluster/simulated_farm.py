@@ -54,7 +54,7 @@ class SimulatedFarm:
         self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw, hosted.lag_s)
         if hosted.resume:
             self._plant.resume(*hosted.resume)
-        self._can_curtail = hosted.can_curtail
+        self._can_curtail, self._demand_tariff = hosted.can_curtail, hosted.demand_tariff
         self._noise, self._place = hosted.noise, hosted.place
         self._adoptions: list[control.Adoption] = []
         self._adopted = 0  # the last. Saving it again, on a disk that had lost it, is no second adoption.
@@ -138,6 +138,7 @@ class SimulatedFarm:
         machine.live.seeded_noise = self._noise.words
         machine.live.kw_hook = lambda _, kw: spoiler.live_kw(kw, self._config.site, self._cap_kw)
         self._plant.give_history(machine.battery.history)
+        self._plant.give_peaks(machine.battery.planning.peaks, self._demand_tariff)
 
     def _hear_datagram(
         self, hear: Callable[[Heard], TickFromFarm | None], message: Heard

@@ -305,6 +305,7 @@ class Simulation:
             if hours is None
             else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
             fleet.may_curtail(site_id),
+            fleet.own_demand_tariff(site_id),
         )
 
     def _stored_kwh(self, site_id: str, hours: int) -> float:

@@ -15,12 +15,20 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.billing import DemandCharge, DemandTariff
 from lowmere.core.grid.cap_schedule import Direction, Target
 from lowmere.core.grid.plausibility import USUAL_PRICE, Doubt, load_doubts
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAIN_TARIFF, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
 from lowmere.core.grid.time import checked_timezone
 from lowmere.core.protocol.codec import encode
-from lowmere.lab.fleet.tariffs import Tariff, read_tariffs, terms_files
+from lowmere.lab.fleet.tariffs import (
+    DEMAND_PRICE,
+    Tariff,
+    demand_price_doubts,
+    read_demand_prices,
+    read_tariffs,
+    terms_files,
+)
 from lowmere.lab.fleet.traces import read_span, read_traces, write_traces
 from lowmere.provision.caps_file import known_target
 from lowmere.provision.review import CAP_COLUMNS, CAP_TARGET_COLUMNS, InputReview
@@ -113,6 +121,7 @@ class Fleet:
     currency: str = ""  # of the prices, such as EUR; empty if the tariff doesn't say
     timezone: str = "UTC"
     tariffs: Mapping[str, Tariff] = dataclasses.field(default_factory=dict)  # by tariff_id
+    demand_prices: Mapping[str, float] = dataclasses.field(default_factory=dict)  # by site, per kW and month
 
     @property
     def rounds(self) -> int:
@@ -128,11 +137,23 @@ class Fleet:
         for tariff_id, (bought, sold, terms) in sorted(self.tariffs.items()):
             digest.update(encode((tariff_id, bought.tobytes(), sold.tobytes(), terms)))
         digest.update(b"" if self.timezone == "UTC" else self.timezone.encode())
+        digest.update(encode(sorted(self.demand_prices.items())) if self.demand_prices else b"")
         return digest.hexdigest()
 
     def tariff(self, tariff_id: str) -> Tariff:
         """The prices of the sites that have this tariff_id."""
         return self.tariffs.get(tariff_id) or Tariff(self.import_price, self.export_price)
+
+    def demand_tariff(self, site_id: str) -> DemandTariff | None:
+        """A site's demand charges: its tariff's, and its own `demand_price`."""
+        terms, price = self.tariff(self.site(site_id).tariff_id).terms, self.demand_prices.get(site_id)
+        own = (DemandCharge(price_per_kw=price),) if price else ()
+        charges = (*((terms and terms.demand) or ()), *own)
+        return DemandTariff(terms.timezone if terms else self.timezone, charges) if charges else None
+
+    def own_demand_tariff(self, site_id: str) -> DemandTariff | None:
+        """The same, if the site has a `demand_price`, which no co-op sends it."""
+        return self.demand_tariff(site_id) if site_id in self.demand_prices else None
 
     @property
     def tariff_ids(self) -> list[str]:
@@ -204,6 +225,7 @@ def read_fleet(path: Path | str) -> Fleet:
     fleet = Fleet(
         feeders, site_ids, span.start, demand_kw, solar_kw, *prices, caps, folder.resolve(), currency
     )
+    fleet = dataclasses.replace(fleet, demand_prices=read_demand_prices(folder / "sites.csv"))
     return with_connections(dataclasses.replace(fleet, timezone=_timezone(folder, tariffs), tariffs=others))
 
 
@@ -244,7 +266,8 @@ def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
         place = f"{folder / 'traces.parquet'}, feeder {feeder.feeder_id}"
         review.add(place, load_doubts(usual_kw, feeder.cap_kw))
         _review_gaps(review, place, fleet, feeder)
-    review.rosters(folder / "feeders.csv", folder / "sites.csv", usual_price, peaks_kw)
+    review.rosters(folder / "feeders.csv", folder / "sites.csv", usual_price, peaks_kw, more=[DEMAND_PRICE])
+    review.doubts += demand_price_doubts(folder / "sites.csv", usual_price)
     if (folder / "caps.csv").exists():
         review.temporary_caps(folder / "caps.csv", fleet.feeders)
     return review
@@ -312,9 +335,10 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     (folder / BRANCHES_FILE).unlink(missing_ok=True)
     if branches:
         write_csv(folder / BRANCHES_FILE, (*BRANCH_COLUMNS, *OTHER_BRANCH_COLUMNS), branches)
+    priced = [DEMAND_PRICE] * bool(fleet.demand_prices)
     write_csv(
         folder / "sites.csv",
-        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id"),
+        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, *CONSTRAINT_COLUMNS, "tariff_id", *priced),
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
     _write_tariffs(fleet, folder)
@@ -385,6 +409,7 @@ def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
         site.branch_id,
         int(site.curtails),
         site.tariff_id,
+        *([fleet.demand_prices.get(site_id, 0)] if fleet.demand_prices else []),
     )
 
 

@@ -32,7 +32,7 @@ from lowmere.lab.fleet.meter_traces import (
     refuse_unused_options,
 )
 from lowmere.lab.fleet.shares import suggest_shares
-from lowmere.lab.fleet.tariffs import check_tariff_files
+from lowmere.lab.fleet.tariffs import DEMAND_PRICE, check_tariff_files
 from lowmere.lab.fleet.traces import write_traces
 from lowmere.provision.review import KNOWN_SITE_COLUMNS, InputReview
 from lowmere.provision.rosters import LIMIT_COLUMNS, SITE_COLUMNS, read_rosters
@@ -117,7 +117,7 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions, on_file: Prog
         write_config(draft / "fleet.toml", FleetSettings(options.files.timezone))
     rows = list(read_rows(source / "sites.csv", NEEDED_COLUMNS))
     (review := InputReview()).columns(
-        source / "sites.csv", NEEDED_COLUMNS, (*KNOWN_SITE_COLUMNS, *FILE_COLUMNS)
+        source / "sites.csv", NEEDED_COLUMNS, (*KNOWN_SITE_COLUMNS, DEMAND_PRICE, *FILE_COLUMNS)
     )
     review.conclude(options.files.insist)  # now, while a misspelt column's default is not yet filled in
     cells, notes = _with_defaults(rows, source / "feeders.csv")

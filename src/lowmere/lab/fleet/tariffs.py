@@ -8,13 +8,14 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.plausibility import PriceRow, find_wrong_unit
-from lowmere.core.grid.site import DAY, MAIN_TARIFF
-from lowmere.core.protocol.price_book import TariffTerms
+from lowmere.core.grid.site import DAY, MAIN_TARIFF, MAX_AMOUNT
+from lowmere.core.protocol.price_book import TariffTerms, demand_price_doubt
 from lowmere.lab.fleet.traces import Mark
 from lowmere.provision.tariff_file import TariffFile, by_interval, read_tariff, read_terms, tariff_id_in
-from lowmere.runtime.tables.cells import BadInput, bad_cell, read_rows, time_of
+from lowmere.runtime.tables.cells import BadInput, bad_cell, between, identifier, read_rows, time_of
 
 MAX_SPAN = 20 * 366 * DAY  # intervals that a repeating tariff is worked out for
+DEMAND_PRICE = "demand_price"  # a column of a fleet's sites.csv
 
 
 class Tariff(NamedTuple):
@@ -69,6 +70,21 @@ def read_tariffs(
         else:
             raise _unknown(folder / "sites.csv", tariff_id, [*dated, *files])
     return tariffs, _one_currency(currency, tariffs, files)
+
+
+def read_demand_prices(sites: Path) -> dict[str, float]:
+    """By site, the price of a kW of each month's peak, for those that have one."""
+    rows = (row for row in read_rows(sites, ("site_id",)) if row.cells.get(DEMAND_PRICE))
+    found = {row.text("site_id", identifier): row.get(DEMAND_PRICE, between(0, MAX_AMOUNT)) for row in rows}
+    return {site_id: price for site_id, price in found.items() if price}
+
+
+def demand_price_doubts(sites: Path, usual_price: float) -> list[str]:
+    """A sentence about the highest demand price, if it seems to be in a wrong unit."""
+    prices = read_demand_prices(sites)
+    site_id = max(prices, key=prices.__getitem__, default="")
+    doubt = demand_price_doubt(prices.get(site_id, 0.0), usual_price)
+    return [f"{sites}, site {site_id}, column {DEMAND_PRICE}: {doubt}"] if doubt else []
 
 
 def _one_currency(currency: str, tariffs: Mapping[str, Tariff], files: Mapping[str, Path]) -> str:

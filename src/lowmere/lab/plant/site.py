@@ -13,9 +13,11 @@ from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from lowmere.core.control.grant import HeardSignal
 from lowmere.core.control.meter_validator import HUGE_IMPORT, SiteRatings
+from lowmere.core.control.peak_limit import PeakPlanner, RecentDraws
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.billing import DemandTariff
 from lowmere.core.grid.history import KEPT, MeterHistory
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import INTERVALS_PER_HOUR, MAX_RESPONSE_S, Battery, Feeder
@@ -79,6 +81,7 @@ class SimulatedSite:
         self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._hour: list[Dispatch] = []
+        self._draws = RecentDraws()  # which a real farm's logbook has
         self.row = np.zeros(DOUBTED)  # of the interval in progress
 
     def resume(self, interval: int, stored_kwh: float) -> None:
@@ -87,7 +90,7 @@ class SimulatedSite:
 
     def lose_readings(self) -> None:
         """Leave the readings so far out of every history that it gives from now on."""
-        self.readings_from = self._first_interval + self._columns_metered
+        self.readings_from, self._draws = self._first_interval + self._columns_metered, RecentDraws()
 
     def give_history(self, history: MeterHistory) -> None:
         """Record the readings so far in a controller's history."""
@@ -95,6 +98,10 @@ class SimulatedSite:
         span = slice(max(self._columns_metered - KEPT, lost), self._columns_metered)
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
+
+    def give_peaks(self, peaks: PeakPlanner, own_tariff: DemandTariff | None) -> None:
+        """Give a controller any demand charges of the site's own, and its draws, now and as they come."""
+        peaks.draws, peaks.own_tariff = self._draws, own_tariff
 
     def reading(self, interval: int) -> SiteReading:
         """The interval's steady load, and the battery's charge at its start."""
@@ -129,6 +136,9 @@ class SimulatedSite:
         if not is_believed:
             demand_kw = solar_kw = math.nan
         machine.battery.observe(interval, SiteReading(demand_kw, solar_kw, stored_kwh))
+        if machine.battery.planning.peaks.tariff(machine.limits.outlook):
+            draw_kw = demand_kw - solar_kw + in_kw - out_kw + row[SPILT]
+            self._draws.record(interval, np.array([draw_kw]))
         self.resume(interval + 1, stored_kwh)
         self._hour.append(Dispatch(in_kw - out_kw, *self._running, min(in_kw, out_kw), float(row[SPILT])))
         return self._hour[-1]

@@ -102,7 +102,7 @@ def _saving_answer(found: Findings) -> Headline:
     saving, fixed_saving = ours.saving_by_farm.sum(), fixed.saving_by_farm.sum()
     detail = f"By all farms, against idle batteries. {found.fixed_name} would save {money(fixed_saving)}."
     if ours.of_optimum is not None:
-        when = " in the run's second half" if scored(found.accounts.intervals).start else ""
+        when = " in the run's second half" if scored(found.accounts).start else ""
         detail += f" Lowmere got {ours.of_optimum:.0%} of the optimum{when}."
     if found.accounts.intervals < DAY:
         detail += " Less than a day says little."

@@ -6,6 +6,8 @@ Each battery keeps to its farm's connection and its backup.
 holds for any tolls that are not negative (weak duality), so the figure is an upper bound, and a score
 against it is never flattered. HiGHS finds the tolls on a feeder whose batteries are pooled into a few
 large ones. Where a feeder has no more batteries than pools, the bound is the exact optimum.
+
+A farm with demand charges gets a linear program of its own, with a variable for each period's peak.
 """
 
 import math
@@ -18,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.billing import DemandTariff, demand_cost
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.report.perfect_foresight import plan
 from lowmere.lab.run.accounting import Accounting
@@ -62,6 +65,9 @@ def _feeder_optimum(
     no_ceiling = np.full(len(toll), np.inf)
     bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
     for row, floor_kwh in zip(rows, _floors_kwh(accounts, rows, ends_kwh), strict=True):
+        if accounts.demand_tariffs[row]:
+            bound += _with_demand_charges(accounts, row, ends_kwh, span, toll)
+            continue
         battery = accounts.batteries[row] - [floor_kwh, 0, 0, 0]
         prices = accounts.import_price[row, span] + toll, accounts.export_price[row, span] + toll
         limits_kw = no_ceiling, accounts.import_kw[row]
@@ -69,6 +75,38 @@ def _feeder_optimum(
             0
         ]
     return saving + (bound - float(saving.sum())) / len(saving)
+
+
+def _with_demand_charges(
+    accounts: Accounting, row: int, ends_kwh: Floats, span: slice, toll: Floats
+) -> float:
+    """One farm's best saving, less the tolls."""
+    highs, steps = _program(np.full(len(toll), np.inf)), len(toll)
+    costs = _add_pool(highs, accounts, np.array([row]), ends_kwh, span)
+    tolled = (costs[:3] + np.outer([1, 1, -1], toll)).ravel()
+    highs.changeColsCost(3 * steps, np.arange(3 * steps), tolled)
+    _add_peaks(highs, accounts, np.array([row]), span, 0)
+    highs.run()
+    if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+        # The dispatch ended with more than this farm's connection lets it store, so the end is left free.
+        highs.changeColBounds(4 * steps - 1, 0.0, np.inf)
+        highs.run()
+    idle = demand_cost(accounts.load_kw[row, span], accounts.demand_periods(row, span)).sum()
+    return float(idle - highs.getObjectiveValue() / INTERVALS_PER_HOUR)
+
+
+def _add_peaks(
+    highs: highspy.Highs, accounts: Accounting, rows: NDArray[np.int64], span: slice, first: int
+) -> None:
+    """A column for each peak of the pool whose columns start at `first`, and rows to keep draws under it."""
+    load_kw = accounts.load_kw[rows, span].sum(0)
+    for price_per_kw, least_kw, holds in accounts.demand_periods(rows[0], span):
+        steps, peak = np.flatnonzero(holds), highs.getNumCol()
+        highs.addCol(price_per_kw * INTERVALS_PER_HOUR, least_kw * len(rows), np.inf, 0, [], [])
+        flows = [first + block * len(holds) + steps for block in range(3)]
+        columns, count = np.column_stack([*flows, np.full(len(steps), peak)]).ravel(), len(steps)
+        entries = 4 * np.arange(count), columns, np.tile([1, 1, -1, -1], count)
+        highs.addRows(count, np.full(count, -np.inf), -load_kw[steps], 4 * count, *entries)
 
 
 def _floors_kwh(accounts: Accounting, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
@@ -81,7 +119,8 @@ def _pools(accounts: Accounting, rows: NDArray[np.int64], pools: int) -> list[ND
     """Like with like: by tariff, and then by how many hours of its own farm's imports a battery holds."""
     hours = accounts.batteries[rows, 0] / (accounts.load_kw[rows].clip(min=0).mean(1) + 1e-9)
     rows = rows[hours.argsort()]
-    by_tariff = (rows[accounts.tariff_ids[rows] == each] for each in np.unique(accounts.tariff_ids[rows]))
+    kinds = [(accounts.tariff_ids[row], _demand_price_class(accounts.demand_tariffs[row])) for row in rows]
+    by_tariff = (rows[[kind == each for kind in kinds]] for each in sorted(set(kinds)))
     return [
         pool
         for alike in by_tariff
@@ -89,22 +128,38 @@ def _pools(accounts: Accounting, rows: NDArray[np.int64], pools: int) -> list[ND
     ]
 
 
+def _demand_price_class(tariff: DemandTariff | None) -> int:
+    """Prices within a factor of two share a class, or each farm's own price would make a pool."""
+    price_per_kw = sum(charge.price_per_kw for charge in tariff.charges) if tariff else 0.0
+    return math.frexp(price_per_kw)[1] if price_per_kw else -(2**31)
+
+
+def _program(headroom_kw: Floats) -> highspy.Highs:
+    """A linear program whose first rows are the cap's."""
+    highs = highspy.Highs()
+    highs.setOptionValue("output_flag", False)
+    _add_rows(highs, np.full(len(headroom_kw), -np.inf), headroom_kw)
+    return highs
+
+
 def _pooled(
     accounts: Accounting, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
 ) -> tuple[Floats, Floats] | None:
-    """The toll per kWh and the saving, by interval, if there is a solution. The first rows are the cap's."""
-    steps, highs = len(headroom_kw), highspy.Highs()
-    highs.setOptionValue("output_flag", False)
+    """The toll per kWh and the saving, by interval, if there is a solution."""
+    steps, highs = len(headroom_kw), _program(headroom_kw)
     highs.setOptionValue("solver", "ipm")
     highs.setOptionValue("run_crossover", "off")
-    _add_rows(highs, np.full(steps, -np.inf), headroom_kw)
     costs = np.concatenate([_add_pool(highs, accounts, rows, ends_kwh, span) for rows in pools])
+    for number, rows in enumerate(pools):
+        _add_peaks(highs, accounts, rows, span, 4 * steps * number)
     highs.run()
     if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
         return None
     solution = highs.getSolution()
     toll = (-np.array(solution.row_dual[:steps])).clip(min=0)
-    return toll, -(costs * np.reshape(solution.col_value, costs.shape)).sum(0) / INTERVALS_PER_HOUR
+    return toll, -(costs * np.reshape(solution.col_value[: costs.size], costs.shape)).sum(
+        0
+    ) / INTERVALS_PER_HOUR
 
 
 def _add_pool(

@@ -215,7 +215,7 @@ def _time_of(found: Findings, round: int, into_s: float = 0.0) -> str:
 
 def _saving_section(found: Findings) -> Iterable[str]:
     fleet, ours, fixed = found.run.fleet, found.lowmere.saving_by_farm, found.fixed.saving_by_farm
-    if scored(found.accounts.intervals).start:
+    if scored(found.accounts).start:
         yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
     else:
         yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"

@@ -192,7 +192,7 @@ def feeder_peaks(axes: Axes, found: Findings) -> None:
 
 def saving_over_time(axes: Axes, found: Findings) -> None:
     """Draws the running total of the saving, the rival's and the optimum."""
-    start = scored(found.accounts.intervals).start
+    start = scored(found.accounts).start
     times = found.times[start:]
 
     def line(saving: Floats, colour: str, style: str, label: str) -> None:

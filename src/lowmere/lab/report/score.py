@@ -49,17 +49,19 @@ class Score:
         return float(self.saving.sum()) / best if best > -WORSE_OFF else None
 
 
-def scored(intervals: int) -> slice:
+def scored(accounts: Accounting) -> slice:
     """What is set against the optimum: a run's second half, after the learning, or all of a short run.
 
     Half of a short run may hold no cheap hours, so a dispatch that missed them would score as well as any.
+    Nor can a month's peak be split in two, so with demand charges the whole run counts.
     """
-    return slice(0 if intervals < SHORT_RUN else intervals // 2, intervals)
+    is_whole = accounts.intervals < SHORT_RUN or any(accounts.demand_tariffs)
+    return slice(0 if is_whole else accounts.intervals // 2, accounts.intervals)
 
 
 def score(accounts: Accounting, powers: Powers, *, span: slice | None = None) -> Score:
     """The score of a dispatch. `span` is what to set against the optimum."""
-    draw_kw, late = accounts.draw_kw(powers.added_kw), span or scored(accounts.intervals)
+    draw_kw, late = accounts.draw_kw(powers.added_kw), span or scored(accounts)
     return Score(
         powers=powers,
         draw_kw=draw_kw,

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.billing import DemandPeriod, bill
 from lowmere.core.grid.cap_schedule import Target, lowest_kw
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.export import export_share, hidden_export_kw
@@ -72,6 +73,7 @@ class Accounting:
         self.import_price, self.export_price = fleet.prices(span)  # site x interval
         sites = [fleet.site(site_id) for site_id in fleet.site_ids]
         self.tariff_ids = np.array([site.tariff_id for site in sites])
+        self.demand_tariffs = [fleet.demand_tariff(site_id) for site_id in fleet.site_ids]
         self.import_kw = np.array([site.import_kw for site in sites], float)
         self.backup_kwh = np.array([site.backup_kwh for site in sites], float)
         batteries = [site.battery for site in sites]
@@ -144,6 +146,11 @@ class Accounting:
         """The same as if there were no export cap, which is how the optimum is worked out."""
         return self._savings(powers._replace(curtailed_kw=(none := np.zeros(self.load_kw.shape))), none)
 
+    def demand_periods(self, row: int, span: slice) -> list[DemandPeriod]:
+        """A site's demand charges in these intervals. A part of a month pays that part of the price."""
+        first, tariff = first_interval_of(self.fleet, 1), self.demand_tariffs[row]
+        return tariff.periods(range(first + span.start, first + span.stop), pro_rata=True) if tariff else []
+
     def wear(self, powers: Powers) -> Floats:
         """Site x interval: what the batteries' discharge cost in wear."""
         discharged_kw: Floats = np.maximum(-powers.battery_kw, 0) + powers.cycled_kw
@@ -161,7 +168,7 @@ class Accounting:
 
     def _savings(self, powers: Powers, if_idle_kw: Floats) -> Floats:
         fall: Floats = self._bill(self.load_kw + if_idle_kw) - self._bill(self.load_kw + powers.added_kw)
-        return fall / INTERVALS_PER_HOUR - self.wear(powers)
+        return fall - self.wear(powers)
 
     def _curtailed_if_idle_kw(self, powers: Powers) -> Floats:
         """What was curtailed, and all that batteries took which the export cap had no room for.
@@ -261,7 +268,11 @@ class Accounting:
         yield slice(start, None), before, before
 
     def _bill(self, draw_kw: Floats) -> Floats:
-        return draw_kw * np.where(draw_kw > 0, self.import_price, self.export_price)
+        cost, whole = bill(draw_kw, self.import_price, self.export_price), slice(0, self.intervals)
+        for row in (row for row, tariff in enumerate(self.demand_tariffs) if tariff):
+            prices = self.import_price[row], self.export_price[row]
+            cost[row] = bill(draw_kw[row], *prices, self.demand_periods(row, whole))
+        return cost
 
     def _by_feeder(self, site_kw: Floats) -> Floats:
         return np.array([site_kw[rows].sum(0) for rows in self.rows])

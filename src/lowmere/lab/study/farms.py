@@ -58,6 +58,7 @@ class StudyFarm:
         self.is_lost = False  # as a keeper, for the rest of the round's check
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
+        self.site.give_peaks(self.machine.battery.planning.peaks, fleet.own_demand_tariff(site_id))
 
     def hear(self, now_s: float, message: ToFarm, sent: list[FromFarm]) -> bool:
         """Adds what the farm sends to `sent`. False if it has lost its connection."""

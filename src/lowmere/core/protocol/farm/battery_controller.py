@@ -159,7 +159,7 @@ class BatteryController:
             return self._with_limits_now(self._inputs)
         kwh = self._inputs.battery.kwh
         full = self._inputs.targets._replace(keep_kwh=math.inf, from_surplus_kwh=kwh, from_grid_kwh=kwh)
-        return self._with_limits_now(self._inputs._replace(targets=full))
+        return self._with_limits_now(self._inputs._replace(targets=full._replace(peak_limit_kw=math.inf)))
 
     @property
     def export_share_kw(self) -> float | None:

@@ -23,11 +23,13 @@ from lowmere.core.control.grant import NO_SIGNAL
 from lowmere.core.control.health import Scale
 from lowmere.core.control.leftover import LeftoverValue
 from lowmere.core.control.meter_validator import SiteRatings
+from lowmere.core.control.peak_limit import PeakPlanner
 from lowmere.core.control.planner import CELLS, BatteryParams, Plan, PlanInputs, Targets, targets_at
 from lowmere.core.control.step import Bounds, StepInputs, turn
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.core.grid.billing import DemandCharge, DemandTariff
 from lowmere.core.grid.cap_schedule import lowest_kw
 from lowmere.core.grid.history import WEEK, MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
@@ -89,6 +91,7 @@ class Planning:
     sun: SunForecast | None = None
     is_greedy: bool = False  # for fault injection: it trains on its reward alone
     prepared: Prepared = field(default_factory=Prepared)
+    peaks: PeakPlanner = field(default_factory=PeakPlanner)
 
 
 class LocalFarm(Protocol):
@@ -98,6 +101,7 @@ class LocalFarm(Protocol):
     model: Model
     planning: Planning
     scale: Scale
+    stored_kwh: float
 
     @property
     def site(self) -> Site:
@@ -212,6 +216,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
         inputs = _plan_inputs(
             farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
         )
+        inputs = farm.planning.peaks.limited(inputs, site, active.outlook, now, week, reading, stored_kwh)
         situation = _situation(farm, now, week[:2], reading, active.outlook)
         plan = farm.model.plan(parameters, situation, inputs, DAY)
         power_kw = planned_power_kw(site, plan, stored_kwh)
@@ -342,6 +347,8 @@ def _plan(
     limit, week, reading = active.current_limit, farm.history.week_before(interval), farm.history.at(interval)
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
     inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
+    known = farm.site, active.outlook, interval, week, reading, farm.stored_kwh
+    inputs = farm.planning.peaks.limited(inputs, *known)
     situation = _situation(farm, interval, week[:2], reading, active.outlook)
     return farm.model.plan(unpack(active.policy.parameters), situation, inputs, steps)
 
@@ -381,6 +388,7 @@ class StandaloneFarm:
     shadow_kw: float = 0.0
     planning: Planning = field(default_factory=Planning)
     scale: Scale = Scale.PROVED
+    stored_kwh: float = 0.0
 
     @property
     def unsteered_kw(self) -> float:
@@ -400,6 +408,7 @@ def warm_up() -> None:
     farm.history.record(0, np.ones(now + 1), np.zeros(now + 1))
     limit = SafetyLimits(now, 1.0, 1.0, pack(ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
+    outlook = replace(outlook, demand=DemandTariff("UTC", (DemandCharge(price_per_kw=1.0),)))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
     farm.planning.leftover.note(now, np.ones(CELLS), 1.0)
