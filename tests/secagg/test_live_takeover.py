@@ -204,6 +204,17 @@ def test_an_owner_that_is_cut_off_with_its_own_relay_in_mid_tick_gives_no_second
     assert_one_entry_a_tick(feeder)
 
 
+def test_an_owner_that_never_reached_most_relays_and_its_successor_give_no_two_sums_of_one_tick():
+    feeder = running(ticks=3.5)
+    feeder.new_owner(relays=RELAYS[:1])
+    feeder.run(2.7)
+    assert feeder.read_s[-1] > feeder.now_s - TICK_S / 2
+    del feeder.last_relayed[next(farm.site_id for farm in feeder.others() if farm.relay != "a")]
+    take_over(feeder, 2, relays=RELAYS[1:])
+    assert feeder.run(2)
+    assert_one_entry_a_tick(feeder)
+
+
 def test_an_owner_that_deals_afresh_by_a_slow_clock_numbers_its_ticks_after_the_last_owners():
     feeder = running()
     last, feeder.cluster = feeder.readings[-1].tick, b"other"

@@ -62,7 +62,9 @@ class OwnerLiveSum:
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._new_epoch)
-        self._asked = AskedTicks(now_s if start.record.epochs else -math.inf, start.majority)
+        self._asked = AskedTicks(
+            now_s if start.record.epochs else -math.inf, start.majority, start.record.reserved
+        )
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s = math.inf
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
@@ -88,8 +90,10 @@ class OwnerLiveSum:
 
     @property
     def has_unstored(self) -> bool:
-        """Whether an epoch is waiting for `record` to be stored."""
-        return not all(epoch.is_stored for epoch in self.deals.epochs)
+        """Whether an epoch or a tick is waiting for `record` to be stored."""
+        return self._asked.stored < self._asked.to_store or not all(
+            epoch.is_stored for epoch in self.deals.epochs
+        )
 
     @property
     def is_reserving(self) -> bool:
@@ -99,14 +103,14 @@ class OwnerLiveSum:
     def record(self) -> SumRecord:
         """What the next owner needs."""
         epochs = tuple(EpochRecord.of(each.terms, each.tagger.key, each.plan) for each in self.deals.epochs)
-        return (
-            SumRecord(context_of(self._cluster, self.deals.plan), epochs) if self.deals.plan else SumRecord()
-        )
+        context = context_of(self._cluster, self.deals.plan) if self.deals.plan else b""
+        return SumRecord(context, epochs, self._asked.to_store)
 
     def stored(self, now_s: float, record: SumRecord) -> None:
         """The store has taken this record, under our fence."""
         for epoch in self.deals.epochs:
             epoch.is_stored |= any(each.terms == epoch.terms for each in record.epochs)
+        self._asked.stored = record.reserved
         self._wait.look_again(now_s)
         self.advance(now_s)
 

@@ -5,7 +5,7 @@ under the replica list, the recovery and the roster that it names.
 """
 
 import hashlib
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 import numpy as np
@@ -40,8 +40,11 @@ class EpochRecord(Struct, frozen=True, array_like=True):
 class SumRecord(Struct, frozen=True, array_like=True):
     """A feeder's epoch in use, and any that is to follow it."""
 
+    FORMAT: ClassVar[int] = 2
+
     context: bytes = b""
     epochs: Annotated[tuple[EpochRecord, ...], Meta(max_length=2)] = ()
+    reserved: Annotated[int, Meta(ge=0, lt=2**39)] = 0  # the last tick that too few relays could reserve
 
 
 def context_of(cluster: bytes, plan: SumPlan) -> bytes:

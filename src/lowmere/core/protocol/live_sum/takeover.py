@@ -19,9 +19,13 @@ SILENT_S = TICK_S + FIRST_WAIT_S  # with sessions but no reports, after which no
 class AskedTicks:
     """Keeps two owners from asking the keepers about one tick (P5): see relay/ticks.py."""
 
-    def __init__(self, took_over_s: float, majority: int) -> None:
-        """`took_over_s` is -inf if no earlier owner stored an epoch. `majority` is of the replicas."""
-        self.last = 0  # that any owner is known to have asked about
+    def __init__(self, took_over_s: float, majority: int, stored: int) -> None:
+        """`took_over_s` is -inf if no earlier owner stored an epoch. `majority` is of the replicas.
+
+        `stored` is the last tick that an earlier owner reserved in the store.
+        """
+        self.last = stored  # that any owner is known to have asked about
+        self.to_store = self.stored = stored  # for the next owner; and what the store has taken of that
         self._began_s, self._majority = took_over_s, majority
         self._relays: dict[str, None] = {}
         self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
@@ -56,12 +60,16 @@ class AskedTicks:
     def reserve(self, tick: int) -> bool:
         """Ask every relay for this tick, once. Returns whether a majority of the replicas have given it.
 
-        An owner that has never reached so many, as behind a firewall, needs all that it has reached.
+        An owner that has never reached so many, as behind a firewall, needs all that it has reached. The next
+        owner may hear only from the others, so it needs the store too.
         """
         if tick != self._wanted:
             self._wanted, self._reserved = tick, set()
             self._outbox += [(relay, Asking(tick)) for relay in self._relays]
-        return len(self._reserved) >= min(self._majority, len(self._reached))
+        if len(self._reached) >= self._majority:
+            return len(self._reserved) >= self._majority
+        self.to_store = max(self.to_store, tick)
+        return self.stored >= tick and len(self._reserved) >= len(self._reached)
 
     def outbox(self) -> list[tuple[str, ToRelay]]:
         """Each message to send since the last call, with its relay."""
