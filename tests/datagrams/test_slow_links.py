@@ -14,7 +14,6 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
 from lowmere.replica.link.batches import SILENT_BEATS, SLOW_BEATS, Link, Wire
 from lowmere.runtime.pki.tls import trusting
-from tests.open_bugs import still_open
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
 
@@ -81,7 +80,6 @@ def test_a_deal_that_is_still_going_on_is_not_begun_again_for_late_sketches():
     assert not feeder.run(18)[-1].absent.any() and feeder.owner.deals.count == 1
 
 
-@still_open("keepers whose datagrams a full link drops seem to have failed, so the feeder is dealt again")
 def test_a_link_that_drops_a_third_of_its_datagrams_is_given_no_more_deals_to_carry():
     feeder = Feeder(40)
     feeder.run(3)

@@ -1,5 +1,7 @@
 """The live sum when more farms come at once than the replicas can carry."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
@@ -9,8 +11,12 @@ from lowmere.core.protocol.live_sum.messages import (
     DealPads,
     EntryAnswer,
     PadStock,
+    StockSketch,
+    TickFromFarm,
+    TickToFarm,
 )
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
+from lowmere.core.protocol.live_sum.presence import PATIENT_TICKS
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.live_sum.stocks import STALLED_S
 from tests.secagg.live_rig import Feeder
@@ -119,3 +125,51 @@ def test_farms_that_have_fallen_silent_do_not_fill_the_window_and_are_dealt_to_w
     for farm in silent:
         farm.is_silent = False
     assert not feeder.run(2)[-1].absent.any()
+
+
+@pytest.mark.parametrize("slow", [TickFromFarm, TickToFarm], ids=["from farms", "to farms"])
+@pytest.mark.parametrize("late_s", [12.0, 18.0])
+def test_minutes_in_which_every_datagram_is_late_cause_no_deal_and_the_sums_come_back(slow, late_s):
+    (feeder := Feeder(40)).run(3)
+    feeder.datagram_delays_s = lambda farm, message: [late_s * isinstance(message, slow)]
+    feeder.run(30)
+    feeder.datagram_delays_s = lambda farm, message: [0.0]
+    assert not feeder.run(6)[-1].absent.any() and feeder.deals == 1
+    assert not any(map(feeder.error_kw, feeder.readings))
+
+
+def test_farms_that_are_heard_again_one_by_one_after_a_stall_cause_no_deal():
+    (feeder := Feeder(60)).run(3)
+    stalled_until_s = {farm: feeder.now_s + 40 + 30 * (farm not in feeder.others()) for farm in feeder.farms}
+    feeder.datagram_delays_s = lambda farm, message: [0.0] * (feeder.now_s > stalled_until_s[farm])
+    assert not feeder.run(12)[-1].absent.any() and feeder.deals == 1
+
+
+def test_keepers_that_are_all_slow_to_check_a_stock_cause_no_deal():
+    (feeder := Feeder(40)).run(3)
+    feeder.datagram_delays_s = lambda farm, message: [0.0]
+    feeder.delay_s = lambda farm, reply: 60.0 * isinstance(reply, StockSketch)
+    feeder.reboot(feeder.others()[0], 1.0)
+    assert not feeder.run(12)[-1].absent.any() and feeder.deals == 1
+
+
+def test_keepers_that_are_gone_are_replaced_though_the_link_stays_congested():
+    (feeder := Feeder(40)).run(3)
+    feeder.datagram_delays_s = lambda farm, message: [0.5] * (feeder.rng.random() > 1 / 3)
+    feeder.run(6)
+    for farm in feeder.keepers()[0][:2]:
+        farm.is_silent = True
+    feeder.run(PATIENT_TICKS + 4)
+    assert feeder.run(6) and feeder.deals == 2
+
+
+def test_a_repair_waits_while_other_feeders_deals_fill_the_window_and_is_not_made_if_its_keepers_return():
+    (feeder := Feeder(24)).run(3)
+    other = Mock(least_window=0.0, awaited_stocks=lambda now_s: WINDOW)
+    feeder.owner.deals._window.serve(feeder.now_s, other)
+    for is_silent in True, False, True:
+        for farm in feeder.keepers()[0][:2]:
+            farm.is_silent = is_silent
+        assert bool(feeder.run(6)[2:]) != is_silent and feeder.deals == 1
+    feeder.owner.deals._window.leave(other)
+    assert feeder.run(2) and feeder.deals == 2

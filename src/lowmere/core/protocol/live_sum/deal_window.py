@@ -43,11 +43,8 @@ class DealWindow:
     def serve(self, now_s: float, dealer: Dealer) -> None:
         """Put this feeder in line, unless it is, and give out whatever room there is."""
         self._dealers.setdefault(dealer)
-        while self._came_s and not now_s - QUEUE_S <= self._came_s[0] <= now_s:
-            self._came_s.popleft()
         awaited = {each: each.awaited_stocks(now_s) for each in self._dealers}
-        start = int(min(sum(each.least_window for each in self._dealers), LARGEST_START))
-        room = max(LEAST_WINDOW, start, len(self._came_s)) - sum(awaited.values())
+        room = self._room(now_s, sum(awaited.values()))
         for each, count in awaited.items():
             if room <= 0:
                 return
@@ -55,6 +52,16 @@ class DealWindow:
             if not sent and not count:
                 self.leave(each)
 
+    def is_taken(self, now_s: float, dealer: Dealer) -> bool:
+        """Whether other feeders' deals fill the window."""
+        return self._room(now_s, sum(e.awaited_stocks(now_s) for e in self._dealers if e is not dealer)) <= 0
+
     def leave(self, dealer: Dealer) -> None:
         """Take a feeder out of the line."""
         self._dealers.pop(dealer, None)
+
+    def _room(self, now_s: float, awaited: int) -> int:
+        while self._came_s and not now_s - QUEUE_S <= self._came_s[0] <= now_s:
+            self._came_s.popleft()
+        start = int(min(sum(each.least_window for each in self._dealers), LARGEST_START))
+        return max(LEAST_WINDOW, start, len(self._came_s)) - awaited

@@ -150,7 +150,7 @@ class Deals(Generic[AnyEpoch]):
         self.is_urgent = self.is_urgent and bool(self.epochs) and len(self.epochs[-1].stocked) < MIN_SUM
         self._presence.begin_tick(tick)
         for epoch in self.epochs:
-            epoch.end_tick(self._presence.connected)
+            epoch.end_tick(self._presence.connected, self._presence.is_congested)
         if len(self.epochs) > 1:
             new = self.epochs[1]
             redialling = self._presence.answering().difference(self._presence.connected, new.stocked)
@@ -220,7 +220,9 @@ class Deals(Generic[AnyEpoch]):
         gathered_s = now_s if connected >= GATHERED * len(self.plan.site_ids) else now_s + GATHER_S
         is_repair = bool(self.epochs) and self._has_failed(self.epochs[-1])
         self._due_s = max(min(self._due_s, gathered_s), self.budget.earned_s(is_repair))
-        if now_s >= self._due_s:
+        if now_s >= self._due_s and is_repair and self._window.is_taken(now_s, self):
+            self._due_s = now_s + QUEUE_S  # It would only wait in line, and its keepers may yet come back.
+        elif now_s >= self._due_s:
             self._due_s = math.inf
             self._deal(now_s, self.plan)
 

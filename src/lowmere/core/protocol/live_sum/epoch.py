@@ -223,13 +223,15 @@ class Epoch:
         """Take a keeper's answer. Returns the tick's reading, if this completes it."""
         return self._add_part(tick, lambda: self.keepers.add_answer(keeper, totals))
 
-    def end_tick(self, connected: Container[str]) -> None:
+    def end_tick(self, connected: Container[str], is_congested: bool) -> None:
         """Stop waiting for the keepers. One with no session is not blamed for a sketch that it owes.
 
         Nor is any while farms wait to be dealt to: the link may be full, and a new deal would keep it so.
         """
-        blamed = () if self.queue.undealt else connected
-        self.keepers.end_tick(bool(self._asked), lambda each: each in blamed and self.checks.is_behind(each))
+        blamed, asked = () if self.queue.undealt or is_congested else connected, bool(self._asked)
+        self.keepers.end_tick(
+            asked, lambda each: each in blamed and self.checks.is_behind(each), is_congested
+        )
         self.checks.end_tick()
         self._asked = None
 

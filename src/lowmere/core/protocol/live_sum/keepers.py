@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from lowmere.core.protocol.live_sum.presence import PATIENT_TICKS
 from lowmere.core.secagg.live.aggregator import agreed
 from lowmere.core.secagg.live.shares import Seat, Terms
 from lowmere.core.secagg.masked_sum import QUORUM
@@ -20,11 +21,21 @@ class Keepers:
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
         self._answers: dict[str, tuple[int, ...]] = {}  # in this tick
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
+        self._late: set[str] = set()  # Their answers for an earlier tick came in this one.
+        self._unanswered = dict.fromkeys(self.seats, 0)  # ticks since each one's last answer, however late
 
     def add_answer(self, keeper: str, totals: tuple[int, ...]) -> None:
         """Take a keeper's first answer for the tick."""
         if keeper in self.seats:
             self._answers.setdefault(keeper, totals)
+            self._unanswered[keeper] = 0
+
+    def add_late_answer(self, keeper: str) -> bool:
+        """Note an answer for a tick that has ended. Returns whether most keepers have sent one in this."""
+        if keeper in self.seats:
+            self._late.add(keeper)
+            self._unanswered[keeper] = 0
+        return 2 * len(self._late) > len(self.seats)
 
     def silent(self) -> list[str]:
         """The keepers that have not answered in this tick."""
@@ -35,21 +46,28 @@ class Keepers:
         totals = [total for group in self._groups if (total := self._agreed(group))]
         return totals if len(totals) == len(self._groups) else []
 
-    def end_tick(self, was_asked: bool, is_behind: Callable[[str], bool]) -> None:
-        """Stop waiting for answers. `is_behind` says whether a keeper owes a sketch."""
+    def end_tick(self, was_asked: bool, is_behind: Callable[[str], bool], is_congested: bool) -> None:
+        """Stop waiting for answers. `is_behind` says whether a keeper owes a sketch.
+
+        In congestion, a keeper that is slow lets nobody down.
+        """
+        for keeper in self.silent() if was_asked else ():
+            self._unanswered[keeper] += 1
+        slow = [each for each in self.silent() if is_congested and self._unanswered[each] < PATIENT_TICKS]
         for number, group in enumerate(self._groups):
             sound = [keeper for keeper in group if not is_behind(keeper)]
             if was_asked:
                 total, sound = self._agreed(group), [keeper for keeper in sound if keeper in self._answers]
                 if total is not None or len(sound) >= QUORUM:  # Of two that differ, either may be false.
                     sound = [keeper for keeper in sound if self._answers[keeper] == total]
+            sound += [keeper for keeper in group if keeper in slow and keeper not in sound]
             self._failures[number] = 0 if len(sound) >= QUORUM else self._failures[number] + 1
             for keeper in group:
                 is_missed = keeper not in sound
                 self._misses[keeper] = MISS_DECAY * self._misses[keeper] + is_missed
                 if is_missed and self._failures[number] >= FAILED_TICKS:
                     self._misses[keeper] = 1 / (1 - MISS_DECAY)
-        self._answers = {}
+        self._answers, self._late = {}, set()
 
     def unreliable(self) -> list[str]:
         """The keepers that have often been silent or wrong."""

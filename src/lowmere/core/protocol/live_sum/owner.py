@@ -167,6 +167,8 @@ class OwnerLiveSum:
             case EntryAnswer() if (epoch := self.deals.epoch(message.epoch)) and now_s < self._clock.next_s:
                 if message.tick == self._clock.tick:
                     self._presence.expect(site_id)
+                elif epoch.keepers.add_late_answer(site_id):
+                    self._presence.note_congestion()
                 return self._finish(now_s, epoch.add_answer(site_id, message.tick, message.totals))
             case PadStock() if (
                 epoch := self.deals.epoch(message.epoch)

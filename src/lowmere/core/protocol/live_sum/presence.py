@@ -1,9 +1,17 @@
 """Which farms are taking part in a feeder's live sum. Ticks go by reports; only deals need sessions."""
 
+import math
+
 from lowmere.core.secagg.live.shares import Seat
+from lowmere.core.secagg.live.values import CARRY_TICKS
 
 # While this part of the farms, and two at least, report a whole tick late, a silent keeper gets a tick more.
 MANY_LATE = 0.01
+# While so many do that, or report again after a gap, the network or the replicas are congested. New keepers
+# would then fare no better, and their deal would add to the load.
+LAGGING_PART, FEWEST_LAGGING = 0.1, 3
+CONGESTED_TICKS = 3  # for which that is believed
+PATIENT_TICKS = CARRY_TICKS  # for which a keeper may then be silent
 
 
 class Presence:
@@ -18,20 +26,33 @@ class Presence:
         self._departed: set[str] = set()  # Their sessions have ended, and they have not reported since.
         self._late: set[str] = set()  # Their reports for an earlier tick came in this one.
         self._patient_until_tick = -1
+        self._reported: dict[str, int] = {}  # the tick of each farm's newest report
+        self._lagging: set[str] = set()  # in this tick
+        self._many = float(FEWEST_LAGGING)
+        self._congested_tick = -math.inf
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether many farms have lately lagged."""
+        return self.tick <= self._congested_tick + CONGESTED_TICKS
 
     def begin_tick(self, tick: int) -> None:
         """Move on to this tick."""
         self.tick = tick
         self._late.clear()
+        self._lagging.clear()
+        self._many = max(LAGGING_PART * len(self.answering()), FEWEST_LAGGING)
 
     def renumber(self, tick: int) -> None:
         """Give the running tick another number, and take the farms with sessions to be answering in it."""
         self.tick, self._heard = tick, dict.fromkeys(self.connected, tick)
+        self._reported, self._congested_tick = {}, -math.inf
 
     def joined(self, seat: Seat, relay: str) -> None:
         """Note a new session."""
         site_id = seat.card.site_id
         self.seats[site_id], self.relays[site_id], self.connected[site_id] = seat, relay, None
+        self._reported.pop(site_id, None)  # It was away, and not slow.
         self.expect(site_id)
 
     def left(self, site_id: str) -> None:
@@ -54,11 +75,22 @@ class Presence:
         """Note a report for this tick or an earlier one."""
         if tick == self.tick:
             self.expect(site_id)
-            return
-        self._heard[site_id] = max(self._heard.get(site_id, tick), tick)
-        self._late.add(site_id)
-        if len(self._late) >= max(MANY_LATE * len(self._heard), 2):
-            self._patient_until_tick = self.tick + 1
+        else:
+            self._heard[site_id] = max(self._heard.get(site_id, tick), tick)
+            self._late.add(site_id)
+            if len(self._late) >= max(MANY_LATE * len(self._heard), 2):
+                self._patient_until_tick = self.tick + 1
+        last = self._reported.get(site_id, tick - 1)
+        if tick > last:
+            self._reported[site_id] = tick
+        if last < tick and last < self.tick - 1:
+            self._lagging.add(site_id)
+            if len(self._lagging) >= self._many:
+                self.note_congestion()
+
+    def note_congestion(self) -> None:
+        """Note that many farms lag."""
+        self._congested_tick = self.tick
 
     def give_up_departed(self) -> None:
         """Expect no more of the farms that have ended their sessions, and then missed this tick."""
@@ -85,4 +117,5 @@ class Presence:
     def is_there(self, seat: Seat) -> bool:
         """Whether a keeper is reporting, and has not restarted."""
         ticks, heard = 2 if self.tick <= self._patient_until_tick else 1, self._heard.get(seat.card.site_id)
+        ticks = PATIENT_TICKS if self.is_congested else ticks
         return heard is not None and heard >= self.tick - ticks and not self.has_restarted(seat)

@@ -98,7 +98,7 @@ class StockChecks:
         self._count = 0  # of the stocks that have been numbered
         self._batches: dict[int, Batch] = {}
         self._seeds_sent: dict[tuple[str, int], int] = {}  # how many, by keeper and batch
-        self._queried: list[Batch] = []  # in this tick
+        self._queried: list[Batch] = []  # and not yet overdue
         self._overdue: list[Batch] = []
 
     def may_add(self, site_id: str) -> bool:
@@ -150,13 +150,15 @@ class StockChecks:
         return [(first + at, batch.offers[at]) for at in np.flatnonzero(batch.passed & ~had_passed).tolist()]
 
     def is_behind(self, keeper: str) -> bool:
-        """Whether a keeper has owed a sketch since before this tick."""
+        """Whether a keeper has owed a sketch since before this tick, when most keepers had sent theirs."""
         return not all(batch.has_heard(keeper) for batch in self._overdue)
 
     def end_tick(self) -> None:
-        """Take the sketches that are still owed to be overdue."""
-        batches, self._queried = self._overdue + self._queried, []
-        self._overdue = [batch for batch in batches if not all(map(batch.has_heard, self._keepers))]
+        """Take the sketches that are still owed to be overdue. If most are, it is the way that is slow."""
+        batches, self._queried, self._overdue = self._overdue + self._queried, [], []
+        for batch in batches:
+            if owed := sum(not batch.has_heard(keeper) for keeper in self._keepers):
+                (self._overdue if 2 * owed < len(self._keepers) else self._queried).append(batch)
 
     def _query(self, keeper: str, batch: Batch) -> None:
         if not batch.has_heard(keeper):

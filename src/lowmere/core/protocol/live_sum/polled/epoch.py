@@ -106,11 +106,11 @@ class PolledEpoch(Epoch):
         """Take a relay's first answer for the tick. Returns the reading, if this completes it."""
         return self._add_part(answer.tick, lambda: self._partial_sums.setdefault(relay, answer.totals))
 
-    def end_tick(self, connected: Container[str]) -> None:
+    def end_tick(self, connected: Container[str], is_congested: bool) -> None:
         """Stop waiting, and note which keepers and relays let the tick down."""
         if self._asked:
             self._silent_relays = self._numbers_at.keys() - self._partial_sums.keys()
-        super().end_tick(connected)
+        super().end_tick(connected, is_congested)
 
     def _deal(self, range: Range) -> LiveToFarm:
         return Deal(self.terms, range)
