@@ -45,6 +45,11 @@ class Dials:
         """Whether a handshake is complete."""
         return any(dial.connection for dial in self._dials)
 
+    @property
+    def has_reached(self) -> bool:
+        """Whether a replica's machine has taken a dial, so that the farm's own line works."""
+        return any(dial.progress.has_reached for dial in self._dials)
+
     def start(self, address: str, patience_s: float) -> bool:
         """Dial an address, unless enough is under way there. Returns whether it did."""
         now_s = asyncio.get_running_loop().time()

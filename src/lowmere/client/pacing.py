@@ -24,12 +24,18 @@ class Pacing:
         """Whether `wait` would wait at all."""
         return self.within_s > 0 and self.spare_s(has_connection) > 0
 
+    def turn_s(self, *, has_connection: bool) -> float:
+        """A random turn, on the event loop's clock. It holds only while `can_wait`."""
+        within_s = min(self.within_s, self.spare_s(has_connection)) if self.within_s else 0.0
+        return asyncio.get_running_loop().time() + (
+            self._chance.uniform(0, within_s) if within_s > 0 else 0.0
+        )
+
     async def wait(self, *, has_connection: bool) -> None:
         """Return at the farm's turn, or as soon as it can't wait for that."""
         if not self.can_wait(has_connection=has_connection):
             return
-        loop = asyncio.get_running_loop()
-        turn_s = loop.time() + self._chance.uniform(0, min(self.within_s, self.spare_s(has_connection)))
+        loop, turn_s = asyncio.get_running_loop(), self.turn_s(has_connection=has_connection)
         while (left_s := turn_s - loop.time()) > 0 and self.can_wait(has_connection=has_connection):
             await asyncio.sleep(min(left_s, LOOK_S))
         self.within_s = 0.0

@@ -14,7 +14,7 @@ from lowmere.client.addresses import Addresses
 from lowmere.client.connection import Connection, Connector, DatagramAccess
 from lowmere.client.dials import Dials
 from lowmere.client.pacing import Pacing
-from lowmere.client.silence import SilenceLimits
+from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
 from lowmere.core.protocol.datagrams.messages import Sealed
@@ -330,20 +330,25 @@ class Session:
             deadline.reschedule(0)
 
     async def _is_answered(self, address: str, pinged_s: float, answer_s: float) -> bool:
-        """Wait for any message, and meanwhile dial another replica.
+        """Wait for any message, and meanwhile dial other replicas, once it is the farm's turn.
 
-        If that one is silent too, the fault may be our own line's, so the wait is twice as long. It counts
-        its own looks and not the time, so a pause of this process ends no connection.
+        If they can't be reached either, the fault may be our own line's, so the wait is twice as long. If
+        they are only slow, so may ours be, and leaving it would add a handshake to their load. It counts its
+        own looks and not the time, so a pause of this process ends no connection.
         """
-        for look in range(1, 9):
+        turn_s, look = self.pacing.turn_s(has_connection=False), 0
+        while look < 8 or (self._dials.has_reached and look * answer_s / 4 < LONGEST_WAIT_S):
             await asyncio.sleep(answer_s / 4)
             if self._limits.heard_s >= pinged_s:
                 self._dials.close()
                 return True
-            if look >= 4 and self._dials.has_answer:
+            if not look and _now_s() < turn_s and self.pacing.can_wait(has_connection=False):
+                continue
+            if (look := look + 1) >= 4 and self._dials.has_answer:
                 break
-            if look in (2, 4) and not self.pacing.can_wait(has_connection=False):
-                self._dial_next(but=address)
+            if look == 2 or look % 4 == 0:
+                self._dial_next(but=address if look < 8 else "")
+        self.pacing.within_s = 0.0
         return False
 
 

@@ -18,10 +18,12 @@ from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.runtime.pki.tls_transport import accept_tls, handshake_backlog
+from lowmere.runtime.read_queue import ReadQueue
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
-HANDSHAKES_PER_BATCH = 16
-BATCH_S = 0.02  # the longest wait between batches, however busy we are
+HANDSHAKES_PER_BATCH = 4
+BATCH_S = 0.01  # the longest wait between batches for the event loop to be idle
+BEHIND_S = 0.1  # and for the farms that are connected to be read. Left unanswered, they would dial too.
 PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
@@ -104,7 +106,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         super().__init__(min(MAX_WAITING, most_files // 2), MAX_WAITING, CONNECTIONS_PER_FARM)
         self._tls, self._http, self._on_excess = tls, http, on_excess
         self._started, self._unproven, self._most_waiting = 0, _Unproven(), most_waiting
-        self._is_registered = is_registered
+        self._is_registered, self.reads = is_registered, ReadQueue()
         self._finished: deque[tuple[float, bool]] = deque(maxlen=MAX_HANDSHAKES)  # when, and whether slowly
 
     def peers(self) -> int:
@@ -137,7 +139,10 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
 
     async def _make_room(self) -> None:
         if self._started % HANDSHAKES_PER_BATCH == 0:
+            began_s = time.monotonic()
             await _wait_for_idle_loop()
+            while time.monotonic() < min(self.reads.full_s + BATCH_S, began_s + BEHIND_S):
+                await asyncio.sleep(BATCH_S)
             while handshake_backlog() > HANDSHAKES_PER_BATCH:
                 await asyncio.sleep(PROBE_S)
         while self._is_link_full():

@@ -1,16 +1,23 @@
-"""One end of the link between a worker and a relay: it sends messages in batches, and notices silence."""
+"""One end of the link between a worker and a relay: it sends messages in batches, and notices silence.
+
+It reads all that has come, and passes on at once what ticks need. The rest waits, and gets a short slice of
+each turn of the event loop. So no tick waits behind greetings, deals or a round.
+"""
 
 import asyncio
 import contextlib
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, NoReturn
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
-from lowmere.replica.link.messages import ForRelay, LinkMessage, Write
+from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
 
-BATCH_BYTES = 64 * 2**10  # A batch is handled without a break, so it must be short.
+BATCH_BYTES = 64 * 2**10
+SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
+MOST_UNHEARD_BYTES = 16 * 2**20  # of those, at which it stops reading
 ITEM_BYTES = 32  # that each message counts for, beside its contents
 MAX_BATCH_BYTES = 2 * MAX_COORDINATOR_MESSAGE_BYTES
 CROWDED_BYTES = 2**20  # unsent, at which a relay stops reading from farms that send much
@@ -32,6 +39,48 @@ class Wire(NamedTuple):
     receive: Callable[[], Awaitable[bytes]]
 
 
+class _Backlog:
+    """The messages that have come and can wait, in order."""
+
+    def __init__(self) -> None:
+        self._batches: deque[tuple[deque[LinkMessage], int]] = deque()  # each with its bytes
+        self._bytes = 0
+        self._has_work, self._has_room = asyncio.Event(), asyncio.Event()
+
+    def __bool__(self) -> bool:
+        return bool(self._batches)
+
+    async def add(self, messages: deque[LinkMessage], size_bytes: int) -> None:
+        """Returns once there is room for more."""
+        self._batches.append((messages, size_bytes))
+        self._bytes += size_bytes
+        self._has_work.set()
+        while self._bytes > MOST_UNHEARD_BYTES:
+            self._has_room.clear()
+            await self._has_room.wait()
+
+    async def run(self, hear: Callable[[LinkMessage], None]) -> NoReturn:
+        while True:
+            await self._has_work.wait()
+            self._hear_slice(hear)
+            self._has_room.set()
+            if self._batches:
+                await asyncio.sleep(0)
+            else:
+                self._has_work.clear()
+
+    def _hear_slice(self, hear: Callable[[LinkMessage], None]) -> None:
+        until_s = time.monotonic() + SLICE_S
+        for _ in range(SLICE_MESSAGES):
+            messages, size_bytes = self._batches[0]
+            hear(messages.popleft())
+            if not messages:
+                self._batches.popleft()
+                self._bytes -= size_bytes
+            if not self._batches or time.monotonic() >= until_s:
+                return
+
+
 class Link:
     """Sending never waits. Keep `run` going."""
 
@@ -48,6 +97,7 @@ class Link:
         self._last_place: dict[int, int] = {}  # in the batch, of each session's last frame
         self._has_work, self._has_room, self._has_ended = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._has_room.set()
+        self._backlog = _Backlog()
 
     def send(self, message: LinkMessage, size_bytes: int = 0) -> None:
         """Queue a message, whose contents are about this large."""
@@ -81,6 +131,11 @@ class Link:
         """Whether much is waiting to be sent."""
         return not self._has_room.is_set()
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether messages that have come are waiting to be heard."""
+        return bool(self._backlog)
+
     async def wait_for_room(self) -> None:
         """Return once the link is not crowded, or has ended."""
         await self._has_room.wait()
@@ -90,9 +145,22 @@ class Link:
         self._has_ended.set()
         self._has_room.set()
 
-    async def run(self, hear: Callable[[LinkMessage], None]) -> None:
-        """Give `hear` each message, until the link ends or falls silent. Raises Malformed."""
-        bodies = self._listen(hear), self._speak(), self._beat(), self._has_ended.wait()
+    async def run(
+        self,
+        hear: Callable[[LinkMessage], None],
+        is_of_meter: Callable[[LinkMessage], bool] = lambda _: False,
+    ) -> None:
+        """Give `hear` each message, until the link ends or falls silent. Raises Malformed.
+
+        Ticks need meters' readings too, but only the hearer knows which sessions are meters'.
+        """
+
+        def hear_unless_ended(message: LinkMessage) -> None:
+            if not self._has_ended.is_set():
+                hear(message)
+
+        hearing = self._listen(hear_unless_ended, is_of_meter), self._backlog.run(hear_unless_ended)
+        bodies = *hearing, self._speak(), self._beat(), self._has_ended.wait()
         tasks = [asyncio.create_task(_until_broken(body)) for body in bodies]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -112,17 +180,18 @@ class Link:
         elif self._unsent_bytes > CROWDED_BYTES and not self._has_ended.is_set():
             self._has_room.clear()
 
-    async def _listen(self, hear: Callable[[LinkMessage], None]) -> None:
+    async def _listen(
+        self, hear: Callable[[LinkMessage], None], is_of_meter: Callable[[LinkMessage], bool]
+    ) -> NoReturn:
         while True:
             data = await self._wire.receive()
             if SLOW_MARGIN * (missed := self._silent_beats - 1) > SILENT_BEATS:
                 self._silences.append((self._beats, missed))
-            self._silent_beats = 0
+            self._silent_beats, later = 0, deque[LinkMessage]()
             for message in decode(data, list[LinkMessage]):
-                if self._has_ended.is_set():
-                    return
-                hear(message)
-            await asyncio.sleep(0)  # so that other links have their turn
+                (hear if is_urgent(message) or is_of_meter(message) else later.append)(message)
+            if later:
+                await self._backlog.add(later, len(data))
 
     async def _speak(self) -> NoReturn:
         while True:

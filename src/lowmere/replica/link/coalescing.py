@@ -19,6 +19,7 @@ class Coalescer:
 
     def __init__(self, peers: Callable[[], int] = int, has_other_work: Callable[[], bool] = bool) -> None:
         self.peers, self.has_other_work = peers, has_other_work
+        self.is_behind: Callable[[], bool] = bool  # with what has come over links
         self._has_heard = asyncio.Event()
         self.note_message = self._has_heard.set
 
@@ -33,5 +34,5 @@ class Coalescer:
             self._has_heard.clear()
             for _ in range(QUIET_TURNS):
                 await asyncio.sleep(0)
-            if not (self._has_heard.is_set() or self.has_other_work()):
+            if not (self._has_heard.is_set() or self.has_other_work() or self.is_behind()):
                 time.sleep(pause_s)

@@ -32,6 +32,7 @@ from lowmere.replica.link.coalescing import Coalescer
 from lowmere.replica.link.greeting import read_message
 from lowmere.runtime.pki.authority import public_der
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
+from lowmere.runtime.pki.tls_transport import TlsTransport
 from lowmere.runtime.pki.websocket import receive_bytes
 
 log = logging.getLogger(__name__)
@@ -308,10 +309,14 @@ async def serve(
             await websocket.prepare(request)
             if is_link and workers:
                 admit()
+                if isinstance(transport, TlsTransport):
+                    transport.read_eagerly()
                 stream = Wire(websocket.send_bytes, partial(receive_bytes, websocket))
                 with contextlib.closing(connection):
                     await workers.serve(connection.fingerprint, stream)
             elif feeder_id is None:
+                if isinstance(transport, TlsTransport):  # Datagrams, links and meters never wait for farms.
+                    transport.read_through(limiter.reads)
                 await converse(connection)
             else:
                 await converse_with_meter(feeder_id, connection)

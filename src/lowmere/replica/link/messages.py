@@ -1,7 +1,8 @@
 """What a worker and a relay say to each other. None of it is stored.
 
 A session is one farm's conversation with one owner, or one meter's with one worker. A link carries many, and
-keeps each in order. A session ends with its link, so nothing is ever sent again.
+keeps each in order. A session ends with its link, so nothing is ever sent again. What a tick needs overtakes
+the sessions' messages: see `is_urgent`.
 """
 
 import hashlib
@@ -10,7 +11,7 @@ from bisect import bisect_left
 from lowmere.core.protocol.codec import Message
 from lowmere.core.protocol.datagrams.messages import Arrivals, FarmNames, OffersDatagrams, Replies
 from lowmere.core.protocol.messages import Rejected, SignedReplicaList
-from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
+from lowmere.core.protocol.relay.messages import FromRelay, TickFromRelay, TickToRelay, ToRelay
 from lowmere.replica.ownership.placement import WorkerId
 
 # From a worker.
@@ -145,6 +146,16 @@ Notice = SentAway | Misbehaved | TooManyConnections | WrongFormat
 _FromWorker = Claims | Registered | Write | Admit | HangUp | ForRelay
 _OfDatagrams = OffersDatagrams | FarmNames | Arrivals | Replies
 LinkMessage = _FromWorker | _OfDatagrams | Attach | Forward | ForOwner | Detach | Lost | Notice
+_Urgent = _OfDatagrams | Claims | Registered | Lost
+
+
+def is_urgent(message: LinkMessage) -> bool:
+    """Whether ticks wait for this message, so that it may overtake those of sessions and rounds."""
+    if isinstance(message, ForRelay):
+        return isinstance(message.message, TickToRelay)
+    if isinstance(message, ForOwner):
+        return all(isinstance(each, TickFromRelay) for each in message.messages)
+    return isinstance(message, _Urgent)
 
 
 def key_digest(site_id: str, fingerprint: bytes) -> bytes:

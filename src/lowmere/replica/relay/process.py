@@ -14,7 +14,6 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
 
@@ -42,6 +41,7 @@ from lowmere.replica.link.gateway import PeerSocket, RateLimitedLog, frame
 from lowmere.replica.link.greeting import OtherFormat, read_greeting, read_message
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.datagram_port import DatagramPort
+from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
 from lowmere.replica.relay.sums import RelaySums
 
 log = logging.getLogger(__name__)
@@ -51,42 +51,6 @@ SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
 PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
-
-
-@dataclass(eq=False)
-class _Worker:
-    """A worker that has a link to this relay."""
-
-    link: Link
-    key: bytes  # the fingerprint of its replica's
-    claims: wire.Claims | None = None
-    registered: wire.Registered = field(default_factory=lambda: wire.Registered(b""))
-    clients: dict[int, "_Client"] = field(default_factory=dict)  # by session
-    sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
-    silent: frozenset[int] = frozenset()  # sessions
-
-
-@dataclass(eq=False, slots=True)
-class _Client:
-    """A farm's or a meter's connection. A farm with no session and no `hello` has been asked for one."""
-
-    socket: PeerSocket
-    feeder: "_Feeder | None" = None  # of a farm that has said Hello
-    hello: bytes | None = None  # that waits for an owner
-    worker: _Worker | None = None  # with which it has a session
-    session: int = 0
-    sums: RelaySums | None = None  # once the owner has admitted it; until then it may be an impostor
-    sends_datagrams: bool = False  # by its last `Hello`
-
-
-@dataclass(eq=False)
-class _Feeder:
-    """A feeder's farms on this relay, and its owner."""
-
-    feeder_id: str
-    farms: dict[_Client, None] = field(default_factory=dict)  # a set, in order of arrival
-    owner: tuple[_Worker, int] | None = None  # with its fence
-    ownerless_beats: int = 0
 
 
 class _WorkersLog(RateLimitedLog):
@@ -109,14 +73,15 @@ class Relay:
         """The limit on a peer's messages a second goes by `uptime_s`."""
         self._config, self._place, self._uptime_s = config, (config.member.name, index), uptime_s
         self._enrolment_key, self._kept = bytes.fromhex(config.enrolment_key), config.replica_list_cache()
-        self._workers: dict[tuple[str, int], _Worker] = {}  # by replica and index
+        self._workers: dict[tuple[str, int], LinkedWorker] = {}  # by replica and index
         self._lost: dict[tuple[str, int], WorkerId] = {}
-        self._feeders: dict[str, _Feeder] = {}
+        self._feeders: dict[str, RelayedFeeder] = {}
         self._asked: defaultdict[str, AskedTick] = defaultdict(AskedTick)  # by feeder
         self._pong = frame(Pong())
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
         self.datagrams = DatagramPort(config, index, uptime_s)
+        self.datagrams.coalescer.is_behind = lambda: any(w.link.is_behind for w in self._workers.values())
         self._kept.on_change.add(self._take_list)
 
     async def run(self) -> None:
@@ -176,7 +141,7 @@ class Relay:
     async def serve_farm(self, socket: PeerSocket) -> None:
         """Serve one farm until its connection ends."""
         socket.count_rate_by(self._uptime_s)
-        farm = _Client(socket)
+        farm = Client(socket)
         try:
             if card := await self._take_first(farm):
                 await self._carry(farm, card)
@@ -189,13 +154,13 @@ class Relay:
         """Serve one meter until its connection ends."""
         socket.count_rate_by(self._uptime_s)
         if worker := self._workers.get(self._place):
-            self._attach(meter := _Client(socket), worker, feeder_id)
+            self._attach(meter := Client(socket), worker, feeder_id)
             try:
                 await self._forward_all(meter)
             finally:
                 self._drop(meter)
 
-    async def _take_first(self, farm: _Client) -> SignedMaskKey | None:
+    async def _take_first(self, farm: Client) -> SignedMaskKey | None:
         """Act on a farm's first message. Returns the card of a sound `Hello`."""
         socket, data = farm.socket, None
         with contextlib.suppress(TimeoutError):
@@ -227,7 +192,7 @@ class Relay:
                 socket.reject(first)
         return None
 
-    async def _carry(self, farm: _Client, card: SignedMaskKey) -> None:
+    async def _carry(self, farm: Client, card: SignedMaskKey) -> None:
         backlog_bytes = 0  # that it has added to a crowded link
         while (data := await farm.socket.receive_bytes()) is not None and (feeder := farm.feeder):
             self._take(farm, feeder, card, data)
@@ -237,12 +202,12 @@ class Relay:
             if link and backlog_bytes > MAX_FARM_MESSAGE_BYTES:
                 await link.wait_for_room()
 
-    async def _forward_all(self, client: _Client) -> None:
+    async def _forward_all(self, client: Client) -> None:
         while (data := await client.socket.receive_bytes()) is not None and (worker := client.worker):
             worker.link.send(wire.Forward(client.session, data), _size(data))
             await worker.link.wait_for_room()
 
-    def _take(self, farm: _Client, feeder: _Feeder, card: SignedMaskKey, data: bytes | Rejected) -> None:
+    def _take(self, farm: Client, feeder: RelayedFeeder, card: SignedMaskKey, data: bytes | Rejected) -> None:
         """Between sessions a message is dropped, as on a broken connection. The next owner asks again."""
         message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
@@ -263,12 +228,12 @@ class Relay:
             else:  # Only the first card was verified, and new keys need a new connection.
                 self._hang_up(farm)
 
-    def _feeder(self, feeder_id: str) -> _Feeder:
+    def _feeder(self, feeder_id: str) -> RelayedFeeder:
         if feeder_id not in self._feeders:
-            self._route(self._feeders.setdefault(feeder_id, _Feeder(feeder_id)))
+            self._route(self._feeders.setdefault(feeder_id, RelayedFeeder(feeder_id)))
         return self._feeders[feeder_id]
 
-    def _introduce(self, farm: _Client, feeder: _Feeder, hello: bytes) -> None:
+    def _introduce(self, farm: Client, feeder: RelayedFeeder, hello: bytes) -> None:
         """Begin a session with the feeder's owner, or keep the `Hello` until there is one."""
         farm.hello = None if feeder.owner else hello
         if feeder.owner:
@@ -278,8 +243,8 @@ class Relay:
 
     def _attach(
         self,
-        client: _Client,
-        worker: _Worker,
+        client: Client,
+        worker: LinkedWorker,
         feeder_id: str,
         fence: int = 0,
         first: bytes | Rejected | None = None,
@@ -289,7 +254,7 @@ class Relay:
         attach = wire.Attach(client.session, socket.site_id, socket.key_der, feeder_id, fence, first)
         worker.link.send(attach, len(socket.key_der) + _size(first))
 
-    def _detach(self, client: _Client) -> None:
+    def _detach(self, client: Client) -> None:
         if worker := client.worker:
             if client.sums:  # The owner must hear of a farm's last message before it hears that it has left.
                 client.sums.flush()
@@ -297,22 +262,22 @@ class Relay:
             del worker.clients[client.session]
             worker.link.send(wire.Detach(client.session))
 
-    def _drop(self, client: _Client) -> None:
+    def _drop(self, client: Client) -> None:
         self._detach(client)
         if client.feeder:
             del client.feeder.farms[client]
             client.feeder = None
 
-    def _hang_up(self, client: _Client) -> None:
+    def _hang_up(self, client: Client) -> None:
         self._drop(client)
         client.socket.finish()
 
-    def _send_away(self, farm: _Client) -> None:
+    def _send_away(self, farm: Client) -> None:
         self._tell_own_worker(wire.SentAway(farm.socket.site_id, farm.socket.fingerprint))
         farm.socket.write(_TRY_ANOTHER)
         self._hang_up(farm)
 
-    def _is_abandoned(self, feeder: _Feeder) -> bool:
+    def _is_abandoned(self, feeder: RelayedFeeder) -> bool:
         """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too.
 
         If most replicas have no quorum, none has. Farms then stay, or all would shake hands for nothing.
@@ -327,9 +292,9 @@ class Relay:
 
     async def serve_worker(self, key: bytes, stream: Wire) -> None:
         """Serve one worker's link until it ends. `key` is the fingerprint of its listed replica's."""
-        worker = _Worker(Link(stream, self._beat_s), key)
+        worker = LinkedWorker(Link(stream, self._beat_s), key)
         try:
-            await worker.link.run(partial(self._hear, worker))
+            await worker.link.run(partial(self._hear, worker), worker.is_for_meter)
         except Malformed as error:
             log.error("dropping a link from replica %s: %s", self._kept.name_of(key), error)
         finally:
@@ -347,7 +312,7 @@ class Relay:
         if worker := self._workers.get(self._place):
             worker.link.send(notice)
 
-    def _hear(self, worker: _Worker, message: wire.LinkMessage) -> None:
+    def _hear(self, worker: LinkedWorker, message: wire.LinkMessage) -> None:
         match message:
             case wire.Write():
                 for session in message.sessions:
@@ -368,7 +333,7 @@ class Relay:
             case wire.Claims():
                 self._take_claims(worker, message)
 
-    def _take_claims(self, worker: _Worker, claims: wire.Claims) -> None:
+    def _take_claims(self, worker: LinkedWorker, claims: wire.Claims) -> None:
         if claims.replica_list:  # Its farms must hear the list before any outcome that rests on it.
             self._kept.offer(claims.replica_list)
         if self._kept.name_of(worker.key) != claims.worker.replica:
@@ -396,7 +361,7 @@ class Relay:
         for feeder in self._feeders.values():
             self._route(feeder)
 
-    def _lose(self, worker: _Worker) -> None:
+    def _lose(self, worker: LinkedWorker) -> None:
         worker.link.close()
         self.datagrams.keep_only(worker.link, {})
         if worker.claims:
@@ -410,11 +375,11 @@ class Relay:
         for client in list(worker.clients.values()):
             self._hang_up(client)
 
-    def _tell_of_lost(self, workers: Iterable[_Worker]) -> None:
+    def _tell_of_lost(self, workers: Iterable[LinkedWorker]) -> None:
         for worker in workers:
             worker.link.send(wire.Lost(frozenset(self._lost.values()), worker.silent))
 
-    def _route(self, feeder: _Feeder) -> None:
+    def _route(self, feeder: RelayedFeeder) -> None:
         """Move a feeder's farms to the highest claim. An old owner may not know yet that it is one."""
         claims = [
             (worker, fence)

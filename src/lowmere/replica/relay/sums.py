@@ -27,7 +27,8 @@ class RelaySums:
         self._held += 1
 
     def from_owner(self, message: ToRelay) -> None:
-        """Take the owner's message, and answer at once."""
+        """Take the owner's message, and answer at once. The answer to a tick's must go by itself."""
+        self.flush()
         self._machine.from_owner(message)
         self.flush()
 

@@ -81,6 +81,12 @@ class _LinkedRelay:
     lost: frozenset[WorkerId] = frozenset()
     offers_datagrams: bool = False
 
+    def is_from_meter(self, message: wire.LinkMessage) -> bool:
+        """Whether it begins a meter's session, or is part of one."""
+        if isinstance(message, wire.Forward):
+            return bool((session := self.sessions.get(message.session)) and session.is_meter)
+        return isinstance(message, wire.Attach) and message.first is None
+
 
 class RelayLinks:
     """Keeps one worker linked to the relays. Keep `run` going."""
@@ -173,7 +179,7 @@ class RelayLinks:
         self._relays.append(relay)
         self._introduce(relay, self._claims.fences)
         try:
-            await relay.link.run(partial(self._hear, relay))
+            await relay.link.run(partial(self._hear, relay), relay.is_from_meter)
         except Malformed as error:
             log.error("dropping a link to replica %s: %s", relay.replica, error)
         finally:

@@ -45,7 +45,7 @@ class RelayedSession:
     def __init__(self, link: Link, attach: Attach, bad_peers: RateLimitedLog, relay: ShareHolder) -> None:
         self.site_id, self.feeder_id, self.fence = attach.name, attach.feeder_id, attach.fence
         self.fingerprint = hashlib.sha256(attach.key).digest()
-        self.relay, self.has_ended = relay, False
+        self.relay, self.has_ended, self.is_meter = relay, False, attach.first is None
         self._link, self._number, self._key_der, self._bad_peers = link, attach.session, attach.key, bad_peers
         self.differences: Differences | None = None  # if the farm takes them
         self._listener: Listener | None = None

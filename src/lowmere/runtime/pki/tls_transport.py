@@ -12,8 +12,11 @@ import ssl
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from lowmere.runtime.read_queue import ReadQueue
+
 RECORD_BYTES = 2**14  # A read of this size leaves nothing inside OpenSSL, where no poll would show it.
 RECORDS_PER_TURN = 16  # of the event loop, from one peer
+EAGER_RECORDS_PER_TURN = 1024
 CROWDED_BYTES = 2**16  # unsent, at which the protocol is asked to pause
 _MUST_WAIT = ssl.SSLWantReadError, ssl.SSLWantWriteError
 # OpenSSL lets go of Python's lock, so handshakes use a second core, and hold up no connected farm.
@@ -75,8 +78,23 @@ class TlsTransport(asyncio.Transport):
         super().__init__({"socket": line, "ssl_object": line, "sslcontext": line.context})
         self._line, self._file, self._loop = line, line.fileno(), asyncio.get_running_loop()
         self._protocol: asyncio.Protocol | None = protocol  # until the socket is closed
+        self._reader: asyncio.AbstractEventLoop | ReadQueue = self._loop
         self._unsent = bytearray()
-        self._is_closing = self._is_crowded = False
+        self._is_closing = self._is_crowded = self._is_eager = False
+
+    def read_eagerly(self) -> None:
+        """Read all that has come in each turn of the event loop. Only a trusted peer may take so long.
+
+        Otherwise a short record ends a turn's reading, so the busier the loop, the further it falls behind.
+        """
+        self._is_eager = True
+
+    def read_through(self, queue: ReadQueue) -> None:
+        """Wait in this queue to be read, from now on."""
+        if not self._is_closing:
+            self.pause_reading()
+            self._reader = queue
+            self.resume_reading()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """As asyncio's. The peer's certificate is large once parsed, so it is not kept."""
@@ -91,12 +109,12 @@ class TlsTransport(asyncio.Transport):
     def pause_reading(self) -> None:
         """Pass on no more, after this turn of the event loop."""
         if not self._is_closing:
-            self._loop.remove_reader(self._file)
+            self._reader.remove_reader(self._file)
 
     def resume_reading(self) -> None:
         """Pass on what comes."""
         if not self._is_closing:
-            self._loop.add_reader(self._file, self._read)
+            self._reader.add_reader(self._file, self._read)
 
     def get_write_buffer_size(self) -> int:
         """The bytes that the socket has yet to take."""
@@ -120,7 +138,7 @@ class TlsTransport(asyncio.Transport):
         """End the connection once the peer has read all that is unsent. If it never does, call `abort`."""
         if not self._is_closing:
             self._is_closing = True
-            self._loop.add_reader(self._file, self._discard)
+            self._reader.add_reader(self._file, self._discard)
             if not self._unsent:
                 self._say_goodbye()
 
@@ -128,13 +146,13 @@ class TlsTransport(asyncio.Transport):
         """Close the socket at once."""
         if protocol := self._protocol:
             self._protocol, self._is_closing, self._unsent = None, True, bytearray()
-            self._loop.remove_reader(self._file)
+            self._reader.remove_reader(self._file)
             self._loop.remove_writer(self._file)
             self._line.close()
             self._loop.call_soon(protocol.connection_lost, None)
 
     def _read(self) -> None:
-        for _ in range(RECORDS_PER_TURN):
+        for _ in range(EAGER_RECORDS_PER_TURN if self._is_eager else RECORDS_PER_TURN):
             try:
                 data = self._line.read(RECORD_BYTES)
             except _MUST_WAIT:
@@ -149,7 +167,7 @@ class TlsTransport(asyncio.Transport):
             except Exception:
                 self.abort()
                 raise
-            if len(data) < RECORD_BYTES or self._is_closing:
+            if (len(data) < RECORD_BYTES and not self._is_eager) or self._is_closing:
                 return
 
     def _send(self, data: bytes | bytearray | memoryview) -> int:

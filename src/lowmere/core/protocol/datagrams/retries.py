@@ -39,6 +39,7 @@ class Retries:
         self._signalled_s = self._waiting_since_s = self._reported_s = self._kept_s = -math.inf
         self._attempts = len(RETRY_AFTER_S)  # of this wait
         self._repeat_s = math.inf  # of a report that was lost
+        self._may_repeat = False  # Each only once: on a slow path, every answer is to an earlier report.
         self._saved = MOST_SAVED
         self._detours = 0  # reports in a row that could not go by the best path
 
@@ -70,7 +71,7 @@ class Retries:
 
     def report(self, now_s: float) -> list[Path]:
         """The paths of a new report."""
-        self._reported_s, self._repeat_s = now_s, math.inf
+        self._reported_s, self._repeat_s, self._may_repeat = now_s, math.inf, True
         home, best = self._home_paths(), self._best_since(now_s - RETRY_AFTER_S[0])
         better = home[: home.index(best)] if best in home else home
         self._detours = self._detours + 1 if better else 0
@@ -90,7 +91,7 @@ class Retries:
         """The paths on which to repeat the last report, once `due_s` has come."""
         best = self._best_since(now_s - LATELY_S)
         if now_s >= self._repeat_s:
-            self._repeat_s = math.inf
+            self._repeat_s, self._may_repeat = math.inf, False
             return [best] if best else []
         is_first = not self._attempts
         self._attempts = sum(now_s >= self._waiting_since_s + wait_s for wait_s in RETRY_AFTER_S)
@@ -109,7 +110,8 @@ class Retries:
 
         A farm that holds a grant goes on asking until it gets a signal.
         """
-        self._repeat_s = math.inf if is_current else max(now_s, self._reported_s + LOST_AFTER_S)
+        is_lost = self._may_repeat and not is_current
+        self._repeat_s = max(now_s, self._reported_s + LOST_AFTER_S) if is_lost else math.inf
         if is_signal:
             self._signalled_s = now_s
         if is_signal or now_s >= self._signalled_s + LIFE_S:

@@ -1,0 +1,112 @@
+"""Ticks wait behind nothing else, and farms add no load to a relay that is only slow."""
+
+import asyncio
+import contextlib
+import socket
+from collections import Counter
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from lowmere.client.connection import Connection
+from lowmere.client.session import Session
+from lowmere.client.silence import LONGEST_WAIT_S
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.datagrams.messages import Replies
+from lowmere.core.protocol.messages import Ping, Pong, Welcome
+from lowmere.core.protocol.relay.messages import Asking
+from lowmere.replica.link import batches
+from lowmere.replica.link.batches import SLICE_MESSAGES, Link, Wire
+from lowmere.replica.link.messages import ForRelay, Write
+from lowmere.runtime.pki.websocket import DialProgress
+from lowmere.runtime.read_queue import READS_PER_TURN, ReadQueue
+from tests.datagrams.chain import Chain
+
+
+async def heard_by_turn(sent: list, **options) -> list[tuple[int, object]]:
+    """What a link hears of these messages, each sent in a batch of its own, with the event loop's turn."""
+    inbox, heard, turn = asyncio.Queue(), [], 0
+    for message in sent:
+        inbox.put_nowait(encode([message]))
+    link = Link(Wire(lambda data: asyncio.sleep(0), inbox.get), beat_s=1.0)
+    running = asyncio.create_task(link.run(lambda message: heard.append((turn, message)), **options))
+    while len(heard) < len(sent):
+        await asyncio.sleep(0)
+        turn += 1
+    running.cancel()
+    return heard
+
+
+@pytest.mark.parametrize(
+    "urgent", [Replies("f", 1, b"", True, []), ForRelay("f", 1, Asking(5)), Write([0], b"meter")]
+)
+async def test_a_ticks_message_overtakes_thousands_for_sessions_which_keep_their_order(urgent):
+    frames = [Write([session], b"open") for session in range(1, 2001)]
+    heard = await heard_by_turn([*frames, urgent], is_of_meter=Write([0], b"meter").__eq__)
+    assert [message for _, message in heard] == [urgent, *frames]
+    assert max(Counter(turn for turn, _ in heard[1:]).values()) == SLICE_MESSAGES
+    assert heard[-1][0] < 2 * len(frames) / SLICE_MESSAGES
+
+
+async def test_a_link_that_is_far_behind_stops_reading(monkeypatch):
+    monkeypatch.setattr(batches, "MOST_UNHEARD_BYTES", 10_000)
+    urgent = Replies("f", 1, b"", True, [])
+    heard = await heard_by_turn([*[Write([1], bytes(1000))] * 100, urgent])
+    assert [message for _, message in heard].index(urgent) >= 90
+
+
+async def test_sockets_that_are_always_ready_are_read_in_rotation_and_a_few_in_each_turn():
+    queue, reads, by_turn = ReadQueue(), Counter[int](), []
+    with contextlib.ExitStack() as stack:
+        for _ in range(4 * READS_PER_TURN):
+            ours, theirs = map(stack.enter_context, socket.socketpair())
+            theirs.send(b".")
+            queue.add_reader(ours.fileno(), partial(reads.update, [ours.fileno()]))
+            stack.callback(queue.remove_reader, ours.fileno())
+        while reads.total() < 12 * READS_PER_TURN:
+            await asyncio.sleep(0)
+            by_turn.append(reads.total() - sum(by_turn))
+    assert max(by_turn) == READS_PER_TURN and set(reads.values()) == {3}
+
+
+@pytest.mark.parametrize(("pong_s", "most_kept_s"), [(30.0, None), (3600.0, LONGEST_WAIT_S + 5)])
+async def test_a_farm_keeps_a_slow_connection_while_the_other_relays_are_as_slow(
+    monkeypatch, pong_s, most_kept_s
+):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    loop, inbox, opened, closed = asyncio.get_running_loop(), asyncio.Queue(), [], asyncio.Event()
+
+    async def send(message):
+        is_ping = isinstance(message, Ping)
+        loop.call_later(pong_s * is_ping, inbox.put_nowait, Pong() if is_ping else Welcome(1, 5.0, ()))
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        if opened:
+            await asyncio.Future()
+        opened.append(address)
+        try:
+            yield Connection(send, inbox.get)
+        finally:
+            closed.set()
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=lambda: True)
+    running = asyncio.create_task(Session("abc", dial, farm, 5.0).run())
+    await asyncio.sleep(most_kept_s or 600)
+    assert closed.is_set() == bool(most_kept_s)
+    running.cancel()
+
+
+def test_a_farm_whose_every_reply_is_two_ticks_late_sends_under_three_datagrams_a_tick():
+    chain, on_the_way = Chain(), []
+    chain.run(0, 30)
+    take_replies, chain.sent = chain.replies, []
+
+    def late_replies() -> list[bytes]:
+        on_the_way.append(take_replies())
+        return on_the_way.pop(0) if len(on_the_way) > 24 else []
+
+    chain.replies = late_replies
+    chain.run(30, 630, signal_phase_s=None)
+    assert len(chain.sent) < 3 * 60
