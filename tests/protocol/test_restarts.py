@@ -16,6 +16,7 @@ from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.settings import Prices, outlook_at
 from lowmere.core.secagg.field import WORD
 from lowmere.core.secagg.keeper import UNREADABLE
+from lowmere.store import layout
 from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, TARIFF, World, of_type
 
@@ -158,3 +159,12 @@ def test_a_cut_off_farm_keeps_to_a_cap_that_was_over_a_day_away(branch_id):
     cap = replace(HALVED, start=start, end=start + 2, branch_id=branch_id)
     world.tell(ONE, NewRoundInputs(outlook_at(FIRST, CAP_KW, TARIFF, [cap])))
     assert [share_in(world, start + later) for later in range(-1, 3)] == [50, 25, 25, 50]
+
+
+def test_a_lower_cap_reaches_farms_while_all_rounds_are_held():
+    world = World()
+    world.play(1)
+    world.take_over(first_round=layout.LAST)
+    world.owner.revise(world.terms.feeder, lower := outlook_at(FIRST + 4, CAP_KW, TARIFF, [HALVED]))
+    world.deliver()
+    assert world.heard[ONE][-1] == NewRoundInputs(lower, round=1)

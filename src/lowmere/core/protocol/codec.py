@@ -24,7 +24,8 @@ CONVERTERS_PACKAGE = "lowmere.core.formats"  # loaded with the first earlier val
 
 T = TypeVar("T")
 Converter = TypeVar("Converter", bound=Callable[[bytes], Any])
-Number = Annotated[int, Meta(ge=0, lt=2**31)]
+NUMBERS = 2**31
+Number = Annotated[int, Meta(ge=0, lt=NUMBERS)]
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews, SentToShares
+from lowmere.core.protocol.codec import NUMBERS
 from lowmere.core.protocol.messages import (
     FallBack,
     MaskedShare,
@@ -157,7 +158,7 @@ class RoundMachine:
         self._news.append(CapsInForce(feeder, outlook))
         if outlook != was:
             connected = [*self.participants.present, *self.participants.newcomers]
-            self._send(connected, NewRoundInputs(outlook, self.round))
+            self._send_outlook(connected, outlook)
 
     @property
     def outlook(self) -> RoundInputs | None:
@@ -213,13 +214,13 @@ class RoundMachine:
             self.participants.left(now, card.site_id)
             self.participants.newcomers[card.site_id] = card, relay, keeper_nonce
             if outlook := self.outlook:
-                self._send([card.site_id], NewRoundInputs(outlook, self.round))
+                self._send_outlook([card.site_id], outlook)
             return
         self.participants.joined(now, card, keeper_nonce)
         self._gathering.joined(now, card.site_id)
         # The newest caps go first, since the line may be cut after any message.
         if (outlook := self.outlook) and self._publisher.announced:
-            self._send([card.site_id], NewRoundInputs(outlook, self.round))
+            self._send_outlook([card.site_id], outlook)
         self._bring_up_to_date(now, [card.site_id])
         self._attempts.joined(now, card.site_id, relay)
 
@@ -399,7 +400,12 @@ class RoundMachine:
         """Send any revised prices and caps. This follows each `Open`, which has the round's own."""
         announced = self._opened_outlook() or (self._coming and self._coming[1])
         if self._revised and self._revised[1] != announced:
-            self._send(site_ids, NewRoundInputs(self._revised[1], self.round))
+            self._send_outlook(site_ids, self._revised[1])
+
+    def _send_outlook(self, site_ids: list[str], outlook: RoundInputs) -> None:
+        """While a restore or a review holds all rounds, the first round is one that no message can name."""
+        begun = self.round if self.round < NUMBERS else self.decided_round
+        self._send(site_ids, NewRoundInputs(outlook, begun))
 
     def _send_fallback_order(self, site_ids: list[str]) -> None:
         """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback.
