@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import itertools
 import json
 import os
 import subprocess
@@ -12,11 +13,14 @@ from lowmere.cli.backup import backup
 from lowmere.cli.farms import invite
 from lowmere.cli.remote import ApiClient
 from lowmere.core.protocol.codec import NewerFormat
+from lowmere.core.protocol.joining import Token
+from lowmere.core.secagg.mask_keys import public_key
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.processes import LOWMERE
-from lowmere.operator.connection import _first_answer
+from lowmere.operator.connection import Connection, _first_answer
 from lowmere.store import layout
 from lowmere.store.backup import MAGIC, Backup, pack, read_file, unpack
+from lowmere.store.credentials import read_register
 from tests.hostile.api import serving
 
 
@@ -60,6 +64,40 @@ async def test_tokens_that_were_stored_are_kept_when_a_later_feeder_fails(scene,
     assert "nothing was changed" not in str(raised.value)
     rows = csv.DictReader((tmp_path / "tokens.csv").read_text().splitlines())
     assert [each["site_id"] for each in rows] == ["new-feeder"]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+async def test_new_farms_tokens_outlast_a_kill_and_a_rerun_voids_none(
+    scene, tmp_path, monkeypatch, is_stored
+):
+    monkeypatch.setattr("lowmere.operator.invitations.BATCH_FARMS", 1)
+    scene.keys.save(tmp_path / "keys")
+    for name in "abc":
+        await scene.must("POST feeders", {"feeder_id": name, "cap_kw": 100})
+        farm = {"site_id": name, "feeder_id": name, "share_kw": 10, "import_kw": 50}
+        await scene.must(
+            "POST farms", farm | {"battery_kwh": 0, "battery_kw": 0, "efficiency": 1, "wear_per_kwh": 0}
+        )
+    file, ask, posts = tmp_path / "tokens.csv", Connection.ask, itertools.count()
+
+    def killed_at_the_second(self, method, *rest, **named):
+        if method == "GET" or next(posts) != 1:
+            return ask(self, method, *rest, **named)
+        if is_stored:
+            ask(self, method, *rest, **named)
+        raise SystemError
+
+    monkeypatch.setattr(Connection, "ask", killed_at_the_second)
+    with pytest.raises(SystemError):
+        await asyncio.to_thread(invite, ApiClient(scene.operator), new=file)
+    first = file.read_text().splitlines()[1]
+    file.write_text(file.read_text() + "c,lowmere-cut")
+    await asyncio.to_thread(invite, ApiClient(scene.operator), new=file)
+    rows = list(csv.DictReader(file.read_text().splitlines()))
+    assert [row["site_id"] for row in rows] == list("abc") and first in file.read_text()
+    for row in rows:
+        stored = (await read_register(scene.store, row["site_id"])).of(row["site_id"])
+        assert stored.invitation_key == public_key(Token.parse(row["token"]).invitation.private_key)
 
 
 @pytest.mark.parametrize("words", ["caps add north 500kW", "go-back north", "status --colour"])

@@ -4,9 +4,9 @@ import math
 
 import pytest
 
-from lowmere.replica.api.farms import _with_rises_undone
 from lowmere.store.after_theft import kept_enrolments
 from lowmere.store.credentials import Enrolment, Register
+from lowmere.store.roster_rule import _with_rises_undone
 from tests.enrolment.test_earlier_claims import FEEDER
 
 

@@ -1,7 +1,5 @@
 """No roster is taken whose sum could wrap round."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -9,11 +7,9 @@ from lowmere.core.grid.site import Battery, Feeder, Site
 from lowmere.core.secagg.ranges import GridConnection, ValueKind
 from lowmere.provision.review import InputReview
 from lowmere.provision.rosters import SITE_COLUMNS, read_rosters
-from lowmere.replica.api.farms import _must_fit
-from lowmere.replica.api.routes import Conflict
-from lowmere.runtime.clock import WallClock
 from lowmere.runtime.tables.cells import BadInput
 from lowmere.store.credentials import Register
+from lowmere.store.roster_rule import misfit
 from tests.secagg.test_masks import LENGTH, Farms
 
 CAP_KW, CONNECTION_KW, MOST = 45_000, 90_000, 177
@@ -44,10 +40,8 @@ def test_a_larger_one_is_not_read(tmp_path):
 
 
 def test_no_change_makes_a_larger_one_but_one_that_is_stored_can_be_mended():
-    call = SimpleNamespace(clock=WallClock())
-    with pytest.raises(Conflict, match="secure sum can hold"):
-        _must_fit(call, register(MOST), register(MOST + 1))
-    _must_fit(call, register(MOST + 2), register(MOST + 1))
+    assert "secure sum can hold" in misfit(register(MOST), register(MOST + 1), 0)
+    assert misfit(register(MOST + 2), register(MOST + 1), 0) is None
 
 
 def test_a_review_does_not_refuse_a_roster_for_the_export_that_it_leaves_out(tmp_path):

@@ -136,14 +136,22 @@ def invite(
     keys: Annotated[
         Path | None, typer.Option(help="The co-op's keys; by default beside operator.toml.")
     ] = None,
+    new: Annotated[
+        Path | None,
+        typer.Option(
+            "--new", metavar="CSV", help="Invite only those with no token, and add them to this file."
+        ),
+    ] = None,
 ) -> None:
     """Print a token for `lowmere farm join`. It works once, and replaces the farm's earlier token."""
-    if bool(site_id) == bool(everyone):
-        raise UserError("name one farm, or give --all and a file for the tokens")
-    if everyone:
-        count = api.client.farms.invite_all(everyone, days=days, keys=keys)
-        text = f"{everyone} holds {count} token(s). Give each farm its own, then delete the file."
-        api.show({"invited": count, "file": str(everyone)}, text)
+    if sum(map(bool, (site_id, everyone, new))) != 1:
+        raise UserError("name one farm, or give --all or --new and a file for the tokens")
+    if file := everyone or new:
+        farms = api.client.farms
+        count = (farms.invite_all if everyone else farms.invite_new)(file, days=days, keys=keys)
+        text = f"{file} holds {count} {'new ' * bool(new)}token(s)."
+        text += " Give each farm its own, then delete the file."
+        api.show({"invited": count, "file": str(file)}, text)
     else:
         token = api.client.farms.invite(site_id, days=days, keys=keys)
         api.show({"site_id": site_id, "token": token}, token)

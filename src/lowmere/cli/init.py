@@ -91,7 +91,7 @@ def init(
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True, branches=branches)
     review = InputReview()
-    review.rosters(feeders, sites, branches=branches)
+    review.figures(feeders, sites, branches, rosters, {})
     conclude(review, insist)
     if not re.fullmatch(r"[\w.@-]{1,64}", operator):
         raise UserError("--operator must be one word of letters, digits and . @ - _")

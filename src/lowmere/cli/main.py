@@ -16,6 +16,7 @@ import typer
 from typer.core import TyperGroup
 
 from lowmere.cli.apart import direct, part
+from lowmere.cli.apply import apply, export
 from lowmere.cli.backup import backup, recover, restore
 from lowmere.cli.caps import caps
 from lowmere.cli.farm import farm
@@ -85,7 +86,20 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
-    "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators, tokens],
+    "Set up and run": [
+        init,
+        apply,
+        export,
+        replica,
+        farm,
+        farms,
+        feeders,
+        meter,
+        meters,
+        replicas,
+        operators,
+        tokens,
+    ],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
     "Show the network operator": [proof, check_proof],
     "Back up and repair": [backup, restore, recover, confirm_clock, skip_rounds],

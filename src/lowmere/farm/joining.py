@@ -6,20 +6,32 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from lowmere.client.joining import apply_to, install_tls, joining_with, make_private_folders, pending_key
+from lowmere.core.grid.site import stricter_of
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.joining import JOIN_PATH, Admission, Application, Token
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.keys import INVITATION
+from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
+from lowmere.farm.status import is_claimed
 from lowmere.runtime.config import BadConfig, config_bytes, read_config
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.tls import TlsFiles
 
 KEY_FILES = ("secret", "farm.key")
+INSTALLERS_KEYS = (
+    "data_dir",
+    "secret",
+    "tls",
+    "patience_s",
+    "page",
+    "home_assistant",
+    "weather",
+)  # of farm.toml
 
 
 class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -30,25 +42,43 @@ class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
 
 def join(token_text: str, folder: Path) -> FarmConfig:
-    """Writes the farm's keys, listing and farm.toml. After any failure it can be run again on that folder."""
+    """Writes the farm's keys, listing and farm.toml. After any failure it can be run again on that folder.
+
+    A farm that has been moved joins again in its own folder, and keeps its settings and its logbook.
+    """
     with joining_with(Token, token_text, "lowmere farms add") as token:
-        if (config := _already_joined(token, folder)) is None:
-            settings, application = _installer_settings(folder), _application(token, folder)
-            config = _settle(token, folder, application.card, _apply(token, application), settings)
+        config = _config_in(folder)
+        if not (config and _is_from(token, config) and (folder / "joining").exists()):  # or it only tidies up
+            if config:
+                _check_is_moved(token, config, folder)
+            earlier = config or _installer_settings(folder)
+            application = _application(token, folder, has_keys=bool(config))
+            config = _settle(token, folder, application.card, _apply(token, application), earlier)
         shutil.rmtree(folder / "joining")
     return config
 
 
-def _already_joined(token: Token, folder: Path) -> FarmConfig | None:
-    """The config, if a join with this token wrote it and was interrupted while it tidied up."""
+def _config_in(folder: Path) -> FarmConfig | None:
     try:
-        config = read_config(folder / "farm.toml", FarmConfig)
+        return read_config(folder / "farm.toml", FarmConfig)
     except BadConfig:
         return None
-    is_ours = config.card_signature.startswith(public_key(token.invitation.private_key).hex())
-    if not (is_ours and (folder / "joining").exists()):
+
+
+def _is_from(token: Token, config: FarmConfig) -> bool:
+    return config.card_signature.startswith(public_key(token.invitation.private_key).hex())
+
+
+def _check_is_moved(token: Token, config: FarmConfig, folder: Path) -> None:
+    """Raises UserError unless the token is a new one for the farm in the folder, which is stopped."""
+    card = token.invitation.card(b"")
+    is_same_farm = card.site_id == config.site.site_id and card.is_signed_by(
+        bytes.fromhex(config.enrolment_key)
+    )
+    if not is_same_farm or _is_from(token, config):
         raise UserError(f"{folder} already holds a farm; give --out a new folder")
-    return config
+    if is_claimed(folder / config.data_dir):
+        raise UserError(f"the controller of {folder} is running; stop it, and join again")
 
 
 def _installer_settings(folder: Path) -> InstallerSettings:
@@ -68,11 +98,11 @@ def _pending_keys(token: Token, folder: Path) -> Path:
     return folder / "joining" / public_key(token.invitation.private_key).hex()
 
 
-def _application(token: Token, folder: Path) -> Application:
+def _application(token: Token, folder: Path, has_keys: bool = False) -> Application:
     """The keys are safe on the disk before the token is used up, and a retry applies with the same ones."""
     invitation, keys = token.invitation, _pending_keys(token, folder)
     site_file = keys.with_name("site_id")
-    if not keys.parent.exists() and any((folder / name).exists() for name in KEY_FILES):
+    if not (has_keys or keys.parent.exists()) and any((folder / name).exists() for name in KEY_FILES):
         raise UserError(f"{folder} already holds a farm's keys; give --out a new folder")
     if site_file.exists() and (begun_for := site_file.read_text()) != invitation.site_id:
         raise UserError(
@@ -96,7 +126,11 @@ def _apply(token: Token, application: Application) -> Admission:
 
 
 def _settle(
-    token: Token, folder: Path, card: SignedMaskKey, admission: Admission, settings: InstallerSettings
+    token: Token,
+    folder: Path,
+    card: SignedMaskKey,
+    admission: Admission,
+    earlier: InstallerSettings | FarmConfig,
 ) -> FarmConfig:
     """Writes farm.toml last, so that a folder with a whole one holds all that it names."""
     if not card.is_signed_by(admission.enrolment_key):  # Or a replica could have us accept its own cards.
@@ -121,12 +155,16 @@ def _settle(
         site=admission.site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
         least_noise_kw=token.least_noise_kw,
-        shadow=settings.shadow,
-        driver=settings.driver,
+        shadow=earlier.shadow,
+        driver=earlier.driver,
     )
-    keys = _pending_keys(token, folder)
-    write_atomically(folder / "secret", (keys / "secret").read_bytes(), 0o600)
-    write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
+    if isinstance(earlier, FarmConfig):
+        kept = {name: getattr(earlier, name) for name in INSTALLERS_KEYS}
+        config = replace(config, site=stricter_of(admission.site, earlier.site), **kept)
+    keys, files = _pending_keys(token, folder), KeyFiles(str(folder / config.secret), config.tls)
+    files.forget_rotations()
+    write_atomically(folder / config.secret, (keys / "secret").read_bytes(), 0o600)
+    write_atomically(files.invitation, encode(token.invitation), 0o600)
     install_tls(folder, config.tls, keys / "farm.key", admission)
     make_private_folders(folder / config.data_dir)
     StateFile(folder / config.data_dir).save_first_listing(admission.site)

@@ -52,6 +52,11 @@ class KeyFiles:
         except (OSError, Malformed) as error:
             raise BadConfig(f"can't read {self._rotations}: {error}") from None
 
+    def forget_rotations(self) -> None:
+        """Deletes what would override the keys of a new join."""
+        for path in (self._new_keys, self._rotations):
+            path.unlink(missing_ok=True)
+
     def replace(self, keys: NewKeys) -> None:
         """Replace the keys on disk. After an OSError, call `finish` before they are read."""
         write_atomically(self._new_keys, encode(keys), 0o600)

@@ -26,6 +26,7 @@ from lowmere.replica.answers.rounds import RoundDetail, RoundSummary
 from lowmere.store.restored import Restored
 
 if TYPE_CHECKING:
+    from lowmere.operator.rosters import Applied, Exported
     from lowmere.replica.monitoring.health import FeederDetail, Health
 
 
@@ -43,6 +44,40 @@ class Client:
         self._api = api = Connection(Path(config), tell)
         self.caps, self.farms, self.feeders, self.meters = Caps(api), Farms(api), Feeders(api), Meters(api)
         self.operators, self.replicas, self.tariff = Logins(api), ReplicaSet(api), Tariffs(api)
+
+    def apply(
+        self,
+        folder: Path | str,
+        *,
+        dry_run: bool = False,
+        consent: "bool | Callable[[Applied], bool]" = False,
+        insist: bool = False,
+        wait_s: float = 30.0,
+        progress: Callable[[int, int], object] = lambda done, total: None,
+    ) -> "Applied":
+        """Makes the co-op's feeders, branches and farms those of a folder. If it fails, run it again.
+
+        A difference that `needs_consent` is refused without `consent`, which may be a function of the dry
+        run. Farms have `wait_s` to confirm lower shares; feeders that are then still `waiting` stay as they
+        were. `progress` is given how many feeders are done, and of how many.
+        """
+        from lowmere.operator.rosters import apply
+
+        return apply(
+            self._api,
+            Path(folder),
+            dry_run=dry_run,
+            consent=consent,
+            insist=insist,
+            wait_s=wait_s,
+            progress=progress,
+        )
+
+    def export(self, folder: Path | str) -> "Exported":
+        """Writes the co-op's feeders, branches and farms into a new folder, as `apply` reads them."""
+        from lowmere.operator.rosters import export
+
+        return export(self._api, Path(folder))
 
     def status(self) -> "Health":
         """The cluster's health. With no quorum, it is what a replica that is cut off can see."""

@@ -59,6 +59,10 @@ class Farms(Calls):
         """Writes a token for each farm that has yet to join into a new CSV file. Returns how many."""
         return invitations.invite_into_file(self._api, self._keys(keys), days, self.list(), Path(file))
 
+    def invite_new(self, file: Path | str, *, days: float = 14, keys: Path | str | None = None) -> int:
+        """Adds a token to a CSV file for each farm with neither keys nor a token. It voids and loses none."""
+        return invitations.invite_new(self._api, self._keys(keys), days, self.list(), Path(file))
+
     def rotate(self, site_id: str) -> str:
         """Has a farm replace its own keys."""
         return self._api.change("POST", f"{_path(site_id)}/rotate")

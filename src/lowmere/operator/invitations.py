@@ -1,18 +1,20 @@
 """Making the tokens with which farms join. Only the operator's machine has the key for that."""
 
 import csv
+import io
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from lowmere.errors import Unavailable, UserError
 from lowmere.operator.connection import UNCHANGED, Connection, feeder_path
 from lowmere.replica.answers.farms import ListedFarm
-from lowmere.runtime.files import writing
+from lowmere.runtime.files import write_atomically, writing
 from lowmere.runtime.tables.writing import as_text_cell
 
+COLUMNS = ["site_id", "token"]
 BATCH_FARMS = 10_000  # on the feeders that are invited in one change: as many as on the largest one
 MOST_PROCESSES = 8  # that make tokens
 
@@ -30,7 +32,7 @@ def invite_into_file(
     try:
         with writing(out), out.open("w", newline="") as file:
             rows = csv.writer(file, lineterminator="\n")
-            rows.writerow(("site_id", "token"))
+            rows.writerow(COLUMNS)
             for tokens in invite(api, keys, days, unjoined, Counter(each.feeder_id for each in listed)):
                 for name in tokens:
                     del left[name]
@@ -48,10 +50,51 @@ def invite_into_file(
     return len(unjoined)
 
 
+def invite_new(api: Connection, keys: Path, days: float, listed: Sequence[ListedFarm], out: Path) -> int:
+    """Adds a token to a CSV file for each listed farm that has neither keys nor a token. Returns how many.
+
+    Each is on the disk before the cluster knows it, so none is lost. One that the cluster never came to know
+    leaves its farm new, and the next run replaces it.
+    """
+    new = [each for each in listed if each.standing == "new"]
+    stale = {as_text_cell(each.site_id) for each in new}
+    with writing(out):
+        text = out.read_bytes().decode(errors="replace") if out.exists() else ""
+        header, *rows = list(csv.reader(text[: text.rfind("\n") + 1].splitlines())) or [
+            text.split() or COLUMNS
+        ]
+        if header != COLUMNS:
+            raise UserError(f"{out} is not a file of tokens; name a new file")
+        write_atomically(out, _as_csv([header, *(row for row in rows if row and row[0] not in stale)]), 0o600)
+        with out.open("ab") as file:
+
+            def keep(tokens: dict[str, str]) -> None:
+                file.write(_as_csv((as_text_cell(name), token) for name, token in tokens.items()))
+                file.flush()
+                os.fsync(file.fileno())
+
+            return sum(
+                map(len, invite(api, keys, days, new, Counter(each.feeder_id for each in listed), keep))
+            )
+
+
+def _as_csv(rows: Iterable[Sequence[str]]) -> bytes:
+    csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
+    return text.getvalue().encode()
+
+
 def invite(
-    api: Connection, keys: Path, days: float, listed: Sequence[ListedFarm], sizes: Mapping[str, int]
+    api: Connection,
+    keys: Path,
+    days: float,
+    listed: Sequence[ListedFarm],
+    sizes: Mapping[str, int],
+    keep: Callable[[dict[str, str]], None] = lambda tokens: None,
 ) -> Iterator[dict[str, str]]:
-    """The tokens of a few feeders at a time, once the cluster knows them. `sizes` count all their farms."""
+    """The tokens of a few feeders at a time, once the cluster knows them. `sizes` count all their farms.
+
+    `keep` is given them before the cluster is.
+    """
     from lowmere.operator.revoked_keys import known_replicas
     from lowmere.provision.operator import Inviter, note_invitations, read_operator_config
     from lowmere.runtime.pool import process_pool
@@ -75,6 +118,7 @@ def invite(
                 tokens, public_keys = tokens | made, public_keys | its_keys
                 body = {"enrolment_key": inviter.public_key, "keys": its_keys, "life_s": days * 86400}
                 bodies[feeder_id] = body | {"least_noise_kw": noises_kw[feeder_id]}
+            keep(tokens)
             api.ask("POST", "invitations", {"feeders": bodies}, into=bytes)
             try:
                 note_invitations(keys, public_keys)

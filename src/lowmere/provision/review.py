@@ -3,7 +3,8 @@
 Only commands that start something new review their files. A run that was made can always be read back.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from difflib import get_close_matches
 from pathlib import Path
@@ -12,15 +13,11 @@ from lowmere.core.grid.plausibility import (
     USUAL_PRICE,
     Doubt,
     TariffProblem,
-    branch_doubts,
-    cap_doubts,
-    check_setting_doubts,
-    export_cap_doubts,
     find_export_as_a_cost,
     find_swap,
-    site_doubts,
     temporary_cap_doubts,
 )
+from lowmere.core.grid.roster_diff import Kind, roster_doubts
 from lowmere.core.grid.site import Branch, Feeder
 from lowmere.core.protocol.caps import usual_cap_kw
 from lowmere.core.protocol.price_book import terms_doubts
@@ -35,6 +32,7 @@ from lowmere.provision.rosters import (
     LIMIT_COLUMNS,
     LIVE_SUM_COLUMNS,
     METER_COLUMNS,
+    MOST_BYTES,
     OTHER_BRANCH_COLUMNS,
     SITE_COLUMNS,
     branches_file,
@@ -98,13 +96,18 @@ class InputReview:
             self.add(f"{path}, row {each.row}", [Doubt(each.column, each.sentence)])
 
     def columns(
-        self, path: Path, needed: Sequence[str], known: Sequence[str], is_strict: bool = False
+        self,
+        path: Path,
+        needed: Sequence[str],
+        known: Sequence[str],
+        is_strict: bool = False,
+        most_bytes: int = 0,
     ) -> None:
         """Doubts an unknown column that may hold a known one which the file lacks.
 
         It warns of any other, or if it `is_strict` doubts that too.
         """
-        table = read_table(path, needed)
+        table = read_table(path, needed, most_bytes)
         header, place = list(map(column_key, table.header)), f"{path}, row {table.header_row}"
         lacking = [name for name in known if name not in header]
         for number, (name, written) in enumerate(zip(header, map(shortened, table.header), strict=True)):
@@ -133,32 +136,49 @@ class InputReview:
 
         `peaks_kw` has each site's highest reading, if any.
         """
-        paths, site_places = [sites] if isinstance(sites, Path) else sites, dict[str, str]()
+        paths = [sites] if isinstance(sites, Path) else sites
         feeders = rosters_as_written(feeders_path, paths, branches)
-        self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
-        for sites_path in paths:
-            self.columns(sites_path, SITE_COLUMNS, (*KNOWN_SITE_COLUMNS, *more))
-            site_places |= _places(sites_path, "site_id")
-        feeder_places = _places(feeders_path, "feeder_id")
-        for feeder in feeders:
-            place = feeder_places[feeder.feeder_id]
-            self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder), *export_cap_doubts(feeder)])
-            self.add(place, _total_doubts("feeder_id", feeder.feeder_id))
-            for site in feeder.sites:
-                peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
-                doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)
-                place = site_places[site.site_id]
-                self.add(place, [*doubts, *_total_doubts("site_id", site.site_id)])
-        if path := branches_file(feeders_path, branches):
-            self._branches(path, feeders)
+        self.figures(feeders_path, paths, branches, feeders, {}, usual_price, peaks_kw, more)
 
-    def _branches(self, path: Path, feeders: Sequence[Feeder]) -> None:
-        self.columns(path, BRANCH_COLUMNS, KNOWN_BRANCH_COLUMNS)
-        for row in read_rows(path, BRANCH_COLUMNS):
-            feeder, branch = _place_of(row, feeders)
-            assert branch
-            doubts = [*_total_doubts("branch_id", branch.branch_id), *branch_doubts(feeder, branch)]
-            self.add(f"{path}, row {row.number}", [*doubts, *_nesting_doubts(row.cells, feeder)])
+    def figures(
+        self,
+        feeders_path: Path,
+        sites: Sequence[Path],
+        branches: Path | None,
+        feeders: Sequence[Feeder],
+        stored: Mapping[str, Feeder],
+        usual_price: float = USUAL_PRICE,
+        peaks_kw: Mapping[str, float] | None = None,
+        more: Sequence[str] = (),
+    ) -> None:
+        """Likewise, given the `feeders` that they list. What the `stored` ones have too is not doubted."""
+        self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
+        for path in sites:
+            self.columns(path, SITE_COLUMNS, (*KNOWN_SITE_COLUMNS, *more), most_bytes=MOST_BYTES)
+        were = {site.site_id: site for feeder in stored.values() for site in feeder.sites}
+        doubts: dict[tuple[str, str, str], list[Doubt]] = defaultdict(list)  # by kind, feeder and id
+        for feeder in feeders:
+            was = stored.get(feeder_id := feeder.feeder_id)
+            for kind, name, doubt in roster_doubts(was, feeder, were, usual_price, peaks_kw):
+                doubts[kind, feeder_id, name].append(doubt)
+            for kind, column, name in _new_ids(was, feeder, were):
+                if column_key(name) in TOTALS:
+                    sentence = f"found {name!r}. If this row is a spreadsheet's total, delete it."
+                    doubts[kind, feeder_id, name].append(Doubt(column, sentence))
+        by_id = {feeder.feeder_id: feeder for feeder in feeders}
+        files: list[tuple[Kind, str, Path]] = [
+            ("feeder", "feeder_id", feeders_path),
+            *(("farm", "site_id", path) for path in sites),
+        ] * bool(doubts)
+        if branches := branches_file(feeders_path, branches):
+            self.columns(branches, BRANCH_COLUMNS, KNOWN_BRANCH_COLUMNS)
+            files.append(("branch", "branch_id", branches))
+        for kind, column, path in files:
+            for row in read_rows(path, (column, "feeder_id"), MOST_BYTES):
+                feeder = by_id[known_feeder(row, by_id)]
+                found = doubts.get((kind, feeder.feeder_id, row.cells[column]), [])
+                found += _nesting_doubts(row.cells, feeder) if kind == "branch" else []
+                self.add(f"{path}, row {row.number}", found)
 
     def tariff(self, path: Path) -> float:
         """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
@@ -190,13 +210,19 @@ def _place_of(row: cells.Row, feeders: Sequence[Feeder]) -> tuple[Feeder, Branch
     return feeder, next((each for each in feeder.branches if each.branch_id == branch_id), None)
 
 
-def _total_doubts(column: str, name: str) -> list[Doubt]:
-    sentence = f"found {name!r}. If this row is a spreadsheet's total, delete it."
-    return [Doubt(column, sentence)] if column_key(name) in TOTALS else []
+def _new_ids(was: Feeder | None, feeder: Feeder, were: Container[str]) -> Iterator[tuple[Kind, str, str]]:
+    """The kind, the id's column and the id of each thing in a roster that is new."""
+    old = {branch.branch_id for branch in was.branches} if was else set()
+    if not was:
+        yield "feeder", "feeder_id", feeder.feeder_id
+    yield from (("branch", "branch_id", b.branch_id) for b in feeder.branches if b.branch_id not in old)
+    yield from (("farm", "site_id", site.site_id) for site in feeder.sites if site.site_id not in were)
 
 
 def _nesting_doubts(branch: Mapping[str, str], feeder: Feeder) -> list[Doubt]:
     """A doubt about each unknown column in which a branch's row names another, as a parent would be."""
+    if branch.keys() <= set(KNOWN_BRANCH_COLUMNS):
+        return []
     others = {each.branch_id for each in feeder.branches} - {branch["branch_id"], feeder.feeder_id}
     sentence = (
         "If this one lies inside it, name the column parent_id. Otherwise its cap won't hold these farms."
@@ -206,10 +232,6 @@ def _nesting_doubts(branch: Mapping[str, str], feeder: Feeder) -> list[Doubt]:
         for column, name in branch.items()
         if column not in KNOWN_BRANCH_COLUMNS and name in others
     ]
-
-
-def _places(path: Path, id_column: str) -> dict[str, str]:
-    return {row.cells[id_column]: f"{path}, row {row.number}" for row in read_rows(path, (id_column,))}
 
 
 def _same_meaning(name: str, lacking: Sequence[str]) -> list[str]:

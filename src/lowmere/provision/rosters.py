@@ -1,7 +1,7 @@
 """feeders.csv, sites.csv and branches.csv. A server's install can read them, with no pyarrow."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, get_args
 
@@ -22,6 +22,7 @@ from lowmere.core.grid.site import (
     Feeder,
     Guard,
     Site,
+    checked_id,
 )
 from lowmere.core.limits.layout import layout_problem, tree_problem
 from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
@@ -41,6 +42,7 @@ CONSTRAINT_COLUMNS = ("branch_id", "curtails")  # of sites.csv; they may be left
 BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")
 OTHER_BRANCH_COLUMNS = ("firm_cap_kw", "meters", "parent_id", EXPORT_CAP)  # they may be left out, or empty
 BRANCHES_FILE = "branches.csv"
+MOST_BYTES = 400 * 10**6  # of one of these files: a few million farms. No farm's computer reads one.
 _FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
 _amount = cells.between(0, MAX_AMOUNT)
 
@@ -68,10 +70,12 @@ def read_rosters(
     return site_ids, rosters
 
 
-def rosters_as_written(feeders: Path, sites: Sequence[Path], branches: Path | None) -> tuple[Feeder, ...]:
-    """The feeders with no figure filled in, for a review. Whether their sums can be made is not checked."""
-    listed = _read_network(feeders, branches, cells.identifier, is_real=False)
-    return _read_sites(sites, listed, cells.identifier, is_real=False)[1]
+def rosters_as_written(
+    feeders: Path, sites: Sequence[Path], branches: Path | None, is_real: bool = False
+) -> tuple[Feeder, ...]:
+    """The feeders as `read_rosters` gives them, with no check of their layouts or their sums."""
+    parse_id = checked_id if is_real else cells.identifier
+    return _read_sites(sites, _read_network(feeders, branches, parse_id, is_real), parse_id, is_real)[1]
 
 
 def _read_network(
@@ -169,7 +173,7 @@ def _read_sites(
     sites: dict[str, Site] = {}
     members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
     shared_kw = dict.fromkeys(caps_kw, 0.0)
-    for row in (row for path in paths for row in read_rows(path, SITE_COLUMNS)):
+    for row in (row for path in paths for row in read_rows(path, SITE_COLUMNS, MOST_BYTES)):
         site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
         curtails = row.get("curtails", _flag) if row.cells.get("curtails") else True
         site = replace(site, branch_id=known_branch(row, feeders[feeder_id]), curtails=curtails)
@@ -222,7 +226,7 @@ def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site
     return site
 
 
-def known_feeder(row: cells.Row, caps_kw: Mapping[str, float]) -> str:
+def known_feeder(row: cells.Row, caps_kw: Collection[str]) -> str:
     """The row's feeder_id, which must be one of those in `caps_kw`, in any letter case."""
     feeder_id = row.cells["feeder_id"]
     if feeder_id in caps_kw:

@@ -11,6 +11,7 @@ from functools import cached_property
 from typing import ClassVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.site import Feeder, Site
 from lowmere.core.limits.scales import FALLBACK_LIFE
@@ -32,6 +33,8 @@ SHARE_RELEASE_S = FALLBACK_LIFE * INTERVAL_S + 3600
 class Enrolment(Struct, frozen=True, array_like=True):
     """One farm's entry in the register: its keys, its invitation, and any share that it may still use."""
 
+    FORMAT: ClassVar[int] = 2  # An earlier release reads past `asked_kw`, so none is set before the upgrade.
+
     # The fingerprint of the one TLS key that may speak for the farm; empty until it joins. None admits any
     # certificate in its name: a simulation makes those itself.
     key: bytes | None = None
@@ -44,6 +47,12 @@ class Enrolment(Struct, frozen=True, array_like=True):
     must_rotate: bool = False  # The operator has asked for new keys, and the farm has yet to show them.
     refitted_s: float = 0.0  # when a figure other than its share last changed, which tells changes apart
     held_rise: float = 1.0  # `held_kw` over what it holds of its branch, since either cap may have risen
+    # A lower share than the roster's, which it is told so that a roster that needs the room can follow.
+    asked_kw: float | None = None
+
+    def freed(self) -> "Enrolment":
+        """The enrolment once the farm has confirmed the share that it is told."""
+        return replace(self, held_kw=0.0, held_until_s=0.0)
 
     def held_at(self, now_s: float) -> float:
         """The earlier, higher share in kW that the farm may still be using then; else 0."""
@@ -112,6 +121,28 @@ class Register:
     def of(self, site_id: str) -> Enrolment:
         """A farm's enrolment. One with no entry is admitted with any certificate in its name."""
         return self.enrolments.get(site_id) or Enrolment()
+
+    def as_told(self, site_id: str) -> Site:
+        """The figures that a farm is told: the roster's, with any lower share that it is asked to keep to."""
+        site, asked_kw = self.sites[site_id], self.of(site_id).asked_kw
+        return (
+            replace(site, share_kw=asked_kw)
+            if asked_kw is not None and 0 <= asked_kw < site.share_kw
+            else site
+        )
+
+    @property
+    def asked_kw(self) -> dict[str, float]:
+        """Those lower shares, by site_id."""
+        return {name: each.asked_kw for name, each in self.enrolments.items() if each.asked_kw is not None}
+
+    def has_a_controller(self, site_id: str) -> bool:
+        """Whether a farm has joined, and is not revoked."""
+        return (enrolment := self.of(site_id)).key != NEW.key and not enrolment.revoked
+
+    def holders(self, now_s: float) -> list[str]:
+        """The farms that may still be using an earlier share."""
+        return [site_id for site_id in self.sites if self.of(site_id).held_at(now_s)]
 
     def taken_kw(self, site_id: str, now_s: float) -> float:
         """The part of the cap that a farm takes up: its share, or a higher one that it may hold."""

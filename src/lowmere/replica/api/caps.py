@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
 from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, MAX_SKEW_S
-from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, target_problem, usual_cap_kw
+from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, usual_cap_kw
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
@@ -231,22 +231,6 @@ async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: fl
         return [], ""
     sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
     return [Put(keys.orders, encode(replace(orders, share_through=blind)))], sentence
-
-
-async def cancel_caps_with_no_target(call: RequestContext, feeder: Feeder) -> tuple[list[Put], str]:
-    """Cancels the caps on what this new roster lacks. Returns the writes, and a clause for the operator."""
-    (stored,) = await call.read(key := layout.FeederKeys(feeder.feeder_id).caps)
-    caps, now = caps_in(stored, 0), call.clock.now_s() // INTERVAL_S
-    kept = [cap for cap in caps if not target_problem(feeder, *cap.target)]
-    cancelled = [cap for cap in caps if cap.end > now and target_problem(feeder, *cap.target)]
-    words = f", and cancelled {caps_in_words(cancelled)}" if cancelled else ""
-    return [Put(key, encode(kept))] * (kept != caps), words
-
-
-async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
-    """When the last of a feeder's temporary caps on summed import ends; 0 if it has none."""
-    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
-    return max((cap.end for cap in caps_in(stored, 0) if cap.is_checked_by_rounds), default=0) * INTERVAL_S
 
 
 def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:

@@ -8,20 +8,15 @@ from msgspec.structs import replace
 from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
 from lowmere.core.grid.site import Amount, Branch, Feeder, checked_id
 from lowmere.core.limits.export import export_share
-from lowmere.core.limits.layout import unsummed_warning
 from lowmere.replica.answers.farms import CapKw
 from lowmere.replica.answers.feeders import ListedBranch, ListedConstraints
-from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.check_settings import refuse_a_firm_cap_above
-from lowmere.replica.api.farms import must_be_held
-from lowmere.replica.api.feeders import put_roster, register_of
-from lowmere.replica.api.meters import POSTED_READINGS, meters_of, usable_meters
+from lowmere.replica.api.feeders import register_of
+from lowmere.replica.api.roster_change import change_to
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
-from lowmere.store.client import Put
-from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
 
 routes = Routes(use_the_clock=True)
 
@@ -81,28 +76,16 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     moved = dict.fromkeys(members, "") | dict.fromkeys(wanted, name)
     sites = tuple(replace(site, branch_id=moved.get(site.site_id, site.branch_id)) for site in was.sites)
     feeder = replace(was, sites=sites, branches=tuple(branches[each] for each in sorted(branches)))
-    must_be_held(call, register, feeder)
-    at_head = usable_meters((await meters_of(call, feeder_id)).enrolments, "")
-    if not old and (posting := [meter_id for meter_id, each in at_head.items() if each.posts_to_api]):
-        raise Conflict(f"{POSTED_READINGS}. Revoke meter {min(posting)} first, and use `lowmere meter`")
+    change = await change_to(call, register, feeder)
     refuse_doubts(branch_doubts(feeder, branches[name]), insist)
-    writes, consequence = list[Put](), ""
-    if not old or body.cap_kw < old.cap_kw or wanted != members:
-        writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
-    if (
-        old
-        and body.cap_kw > old.cap_kw
-        and (end_s := await last_cap_ends_s(call, feeder_id)) > call.clock.now_s()
-    ):
-        held = _holding_their_parts(register, members, body.cap_kw / old.cap_kw, call.clock.now_s(), end_s)
-        writes.append(put_enrolments(feeder_id, register.enrolments | held))
+    consequence = change.fallback
     if was.has_two_meters:
         consequence += " The farms' live sum now steers the feeder, and its meters only check that."
     words = f"a cap of {body.cap_kw:g} kW and {len(wanted)} site(s)"
     words += "".join(f", and {count} site(s) left branch {branch}" for branch, count in leaving.items())
     event = AuditEvent(f"gave branch {name} of feeder {feeder_id} {words}", AuditKind.FEEDER, feeder_id)
-    await call.commit(event, put_roster(feeder), *writes)
-    return Done(f"Branch {name} has {words}.{consequence}{unsummed_warning(was, feeder)}")
+    await call.commit(event, *change.writes)
+    return Done(f"Branch {name} has {words}.{consequence}{change.warning}")
 
 
 def _departures(was: Feeder, change: BranchChange, wanted: set[str]) -> Counter[str]:
@@ -123,26 +106,6 @@ def _departures(was: Feeder, change: BranchChange, wanted: set[str]) -> Counter[
     )
 
 
-def _holding_their_parts(
-    register: Register, site_ids: set[str], rise: float, now_s: float, end_s: float
-) -> dict[str, Enrolment]:
-    """These farms' enrolments, each holding the same part of a branch whose cap rises by this factor.
-
-    One that doesn't hear of the rise keeps that part of any temporary cap, and those last until `end_s`.
-    What it holds of the feeder's cap stays as it is.
-    """
-    held, until_s = {}, min(end_s, now_s + SHARE_RELEASE_S)
-    for site_id in sorted(site_ids):
-        each, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
-        of_branch_kw = rise * max(register.sites[site_id].share_kw, each.held_at(now_s) / each.held_rise)
-        if each.key != NEW.key and taken_kw:
-            held_until_s = max(each.held_until_s, until_s)
-            held[site_id] = replace(
-                each, held_kw=taken_kw, held_until_s=held_until_s, held_rise=taken_kw / of_branch_kw
-            )
-    return held
-
-
 @routes.delete("/api/v1/feeders/{feeder_id}/branches/{branch_id}", role="operator")
 async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) -> Done:
     """Stop holding a branch's cap, and cancel its temporary caps. Its farms stay on the feeder."""
@@ -150,15 +113,12 @@ async def remove_branch(call: RequestContext, feeder_id: str, branch_id: str) ->
     was = register.feeder
     if (others := tuple(each for each in was.branches if each.branch_id != branch_id)) == was.branches:
         raise NotFound(f"feeder {feeder_id} has no branch {branch_id}")
-    if own := usable_meters((await meters_of(call, feeder_id)).enrolments, branch_id):
-        raise Conflict(f"branch {branch_id} still has meter {min(own)}; revoke it first")
     sites = tuple(replace(site, branch_id="") if site.branch_id == branch_id else site for site in was.sites)
-    must_be_held(call, register, feeder := replace(was, sites=sites, branches=others))
-    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
-    what = f"removed branch {branch_id} of feeder {feeder_id}{cancelled}"
-    await call.commit(AuditEvent(what, AuditKind.FEEDER, feeder_id), put_roster(feeder), *writes)
+    change = await change_to(call, register, replace(was, sites=sites, branches=others))
+    what = f"removed branch {branch_id} of feeder {feeder_id}{change.cancelled}"
+    await call.commit(AuditEvent(what, AuditKind.FEEDER, feeder_id), *change.writes)
     done = f"Branch {branch_id} is removed, and its cap is no longer held."
-    return Done(done + " Its temporary caps are cancelled." * bool(cancelled) + unsummed_warning(was, feeder))
+    return Done(done + " Its temporary caps are cancelled." * bool(change.lost_caps) + change.warning)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/export-cap", role="operator")
@@ -167,12 +127,11 @@ async def set_export_cap(
 ) -> Done:
     """Set or lift a feeder's export cap. Under a lower one, farms have no shares until the next round."""
     register, kw = await register_of(call, feeder_id), body.export_cap_kw
-    must_be_held(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
+    change = await change_to(call, register, feeder := replace(register.feeder, export_cap_kw=kw))
     refuse_doubts(export_cap_doubts(feeder), insist)
     words = "no export cap" if kw is None else f"an export cap of {kw:g} kW"
-    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
-    what = AuditEvent(f"gave feeder {feeder_id} {words}{cancelled}", AuditKind.FEEDER, feeder_id)
-    await call.commit(what, put_roster(feeder), *writes)
+    what = AuditEvent(f"gave feeder {feeder_id} {words}{change.cancelled}", AuditKind.FEEDER, feeder_id)
+    await call.commit(what, *change.writes)
     was_kw = register.feeder.export_cap_kw
     if kw is not None and (was_kw is None or kw < was_kw):
         when = "It holds at once: until the next round, farms export only what the live signal allows."
@@ -180,5 +139,5 @@ async def set_export_cap(
         when = "Each farm's share follows with the next round's outcome."
     return Done(
         f"Feeder {feeder_id} has {words}. {when}"
-        + " Its timed caps on export are cancelled." * bool(cancelled)
+        + " Its timed caps on export are cancelled." * bool(change.lost_caps)
     )

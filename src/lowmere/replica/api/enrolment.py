@@ -153,7 +153,7 @@ async def join(call: RequestContext, body: Application) -> Admission:
         claim = KeyClaim(card, body.tls_key, body.claim)
         writes = register.put({site_id: joined}), claim.put(), *_marked_as_installed(register, site_id)
         await call.commit(what, *writes, who=f"farm {site_id}")
-    site = replace(register.sites[site_id], installed=True)
+    site = replace(register.as_told(site_id), installed=True)
     settings, (gaps,) = await read_settings(call), await call.read(layout.GAP)
     own = read_credentials(call.config)
     return Admission(

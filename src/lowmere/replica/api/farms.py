@@ -1,12 +1,12 @@
 """Routes to add and change feeders and their farms. No change may take the shares over the cap."""
 
-import math
 from datetime import UTC, datetime
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import USUAL_PRICE, cap_doubts, new_cap_doubts, site_doubts
+from lowmere.core.grid.roster_diff import uninstalled_peak_after
 from lowmere.core.grid.site import (
     MAIN_TARIFF,
     Amount,
@@ -15,16 +15,12 @@ from lowmere.core.grid.site import (
     Feeder,
     Site,
     checked_id,
-    is_refitted,
 )
-from lowmere.core.limits.layout import layout_problem, unsummed_warning
-from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
-from lowmere.core.secagg.ranges import part_of_sum_room, too_large_to_sum
 from lowmere.replica.answers.farms import CapKw, EnrolmentStatus, FarmRow, ListedFarm
-from lowmere.replica.api.caps import cancel_caps_with_no_target, fall_back_until_checked, last_cap_ends_s
 from lowmere.replica.api.feeders import home_of, put_roster, read_sizes, register_of
+from lowmere.replica.api.roster_change import Stored, change_to, checked, resized, writes_for
 from lowmere.replica.api.routes import (
     Conflict,
     Done,
@@ -37,11 +33,9 @@ from lowmere.replica.api.routes import (
 from lowmere.replica.api.tariff import unknown_tariff_doubts
 from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
-from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
-from lowmere.store.client import Delete, Put
-from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
+from lowmere.store.credentials import NEW, Register
 
 routes = Routes(use_the_clock=True)
 
@@ -49,7 +43,6 @@ NEEDS_THE_INSTALLER = (
     " The farm uses no higher connection or lower backup than is in its farm.toml, "
     "so its installer may have to change that too."
 )
-SUM_ERROR_KW = 1e-8  # of adding floats
 
 
 class NewFarm(FarmRow, frozen=True, forbid_unknown_fields=True):
@@ -134,13 +127,11 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     if home := await call.homes.find(call.client, body.site_id):
         raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
     register = await register_of(call, body.feeder_id)
-    after = _with(register, _site(body), NEW)
-    _must_fit(call, register, after)
+    change = await change_to(call, register, _with(register, _site(body)))
     refuse_doubts(site_doubts(_site(body), register.feeder.cap_kw, USUAL_PRICE), insist)
     refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id), insist)
-    await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
-    raised = _raised_peak_in_words(register.feeder, after.feeder)
-    warning = unsummed_warning(register.feeder, after.feeder)
+    await call.commit(event, *change.writes, resized(sizes, [change.after.feeder]))
+    raised, warning = _raised_peak_in_words(register.feeder, change.after.feeder), change.warning
     return Done(
         f"{body.site_id} is on the roster.{raised}{warning} Next: `lowmere farms invite {body.site_id}`."
     )
@@ -158,29 +149,18 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     what = f"changed farm {site_id}: " + ", ".join(changes)
     register, now_s = await home_of(call, site_id), call.clock.now_s()
     was, site = register.sites[site_id], _site(replace(_listed(call, register, site_id), **body.given()))
-    enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
-    if body.installed is False and enrolment.key != NEW.key and not enrolment.revoked:
-        raise Conflict(f"{site_id} has a controller that may charge. If that is gone, revoke it first")
-    if is_refitted(was, site):
-        enrolment = replace(enrolment, refitted_s=now_s)
-    is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
-    heard_kw = max(enrolment.held_at(now_s) / enrolment.held_rise, was.share_kw)  # the most, unscaled
-    is_held = is_held or heard_kw > max(taken_kw, site.share_kw)  # after a rise of its branch's cap
-    held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
-    rise = held_kw / heard_kw if held_kw and heard_kw else 1.0
-    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=rise))
-    _must_fit(call, register, after)
+    change = await change_to(call, register, _with(register, site))
     doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
     accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
     refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
     refuse_doubts(await unknown_tariff_doubts(call, body.tariff_id or MAIN_TARIFF), insist)
     event = AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw)
-    await call.commit(event, *_puts(after.feeder, after.enrolments))
-    held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if is_held else ""
+    await call.commit(event, *change.writes)
+    held_kw = change.after.of(site_id).held_at(now_s)
+    held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if held_kw else ""
     is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
-    raised = _raised_peak_in_words(register.feeder, after.feeder)
-    warning = unsummed_warning(register.feeder, after.feeder)
-    return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}{warning}")
+    raised = _raised_peak_in_words(register.feeder, change.after.feeder)
+    return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}{change.warning}")
 
 
 @routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
@@ -191,7 +171,8 @@ async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) ->
     """
     register = await home_of(call, site_id)
     listed = f"its listed {register.sites[site_id].import_kw:g} kW"
-    feeder = _with_overruling(register.feeder, site_id, not body.undo)
+    others = set(register.feeder.overruled) - {site_id}
+    feeder = replace(register.feeder, overruled=tuple(sorted(others if body.undo else others | {site_id})))
     if body.undo:
         what = f"ended the overruling of farm {site_id}"
         done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
@@ -201,7 +182,7 @@ async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) ->
             f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
             f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
         )
-    await call.commit(AuditEvent(what), *_puts(feeder, register.enrolments))
+    await call.commit(AuditEvent(what), put_roster(feeder))
     return Done(done)
 
 
@@ -211,15 +192,13 @@ async def remove_farm(call: RequestContext, site_id: str) -> Done:
     sizes = await read_sizes(call)
     register = await home_of(call, site_id)
     others = tuple(site for site in register.feeder.sites if site.site_id != site_id)
-    feeder = _with_overruling(replace(register.feeder, sites=others), site_id, False)
-    enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
-    must_be_held(call, register, feeder)
-    writes, cancelled = await cancel_caps_with_no_target(call, feeder)
-    event = AuditEvent(f"removed farm {site_id}{cancelled}", AuditKind.FARM_REMOVED, site_id)
-    claim = Delete(layout.FeederKeys(feeder.feeder_id).claim(site_id))
-    await call.commit(event, claim, *_puts(feeder, enrolments), _resized(sizes, feeder), *writes)
-    warning = " Its own limits are cancelled. If it moves, set them on its new feeder." * bool(cancelled)
-    warning += unsummed_warning(register.feeder, feeder)
+    change = await change_to(call, register, replace(register.feeder, sites=others))
+    event = AuditEvent(f"removed farm {site_id}{change.cancelled}", AuditKind.FARM_REMOVED, site_id)
+    await call.commit(event, *change.writes, resized(sizes, [change.after.feeder]))
+    warning = " Its own limits are cancelled. `lowmere apply` moves a farm with them." * bool(
+        change.lost_caps
+    )
+    warning += change.warning
     return Done(f"{site_id} is off the roster, and its share is free.{warning}")
 
 
@@ -233,10 +212,9 @@ async def add_feeder(call: RequestContext, body: NewFeeder, insist: bool = False
     sizes = await read_sizes(call)
     if feeder.feeder_id in sizes:
         raise Conflict(f"there is already a feeder {feeder.feeder_id}")
-    keys = layout.FeederKeys(feeder.feeder_id)
-    await call.read(keys.roster, keys.register)  # A forced restore may have left them behind.
-    strays = map(Delete, (keys.meters, keys.caps, keys.orders))  # A thief may have left these.
-    await call.commit(event, *strays, *_puts(feeder, {}), _resized(sizes, feeder))
+    stored = Stored.empty(feeder)
+    change = await writes_for(call, stored, checked(stored, feeder, call.clock.now_s()))
+    await call.commit(event, *change.writes, resized(sizes, [feeder]))
     return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
 
 
@@ -251,64 +229,24 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
     feeder = replace(register.feeder, cap_kw=body.cap_kw)
     if body.least_noise_kw is not None:
         feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
-    enrolments = _with_rises_undone(register, body.cap_kw)
-    _must_fit(call, register, Register(feeder, enrolments, register.revisions))
+    change = await change_to(call, register, feeder)
     refuse_doubts(list(cap_doubts(feeder)) or new_cap_doubts(body.cap_kw, register.feeder.cap_kw), insist)
-    writes, consequence, now_s = list[Put](), "", call.clock.now_s()
-    if body.cap_kw < register.feeder.cap_kw:
-        writes, consequence = await fall_back_until_checked(call, feeder_id, now_s)
-    elif body.cap_kw > register.feeder.cap_kw and (end_s := await last_cap_ends_s(call, feeder_id)) > now_s:
-        enrolments = enrolments | _holding_their_parts(register, body.cap_kw, now_s, end_s)
+    consequence = change.fallback
+    if body.cap_kw > register.feeder.cap_kw and change.after.enrolments != register.enrolments:
         consequence = " Under a temporary cap, each farm keeps its part of the cap until it confirms this."
     what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
     event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
-    await call.commit(event, *_puts(feeder, enrolments), *writes)
+    await call.commit(event, *change.writes)
     return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.{consequence}")
 
 
-def _holding_their_parts(
-    register: Register, cap_kw: float, now_s: float, end_s: float
-) -> dict[str, Enrolment]:
-    """The joined farms' enrolments, each holding the same part of this higher cap as it had of the last.
-
-    One that doesn't hear of the rise keeps that part of any temporary cap, and those last until `end_s`.
-    """
-    rise, until_s = cap_kw / register.feeder.cap_kw, min(end_s, now_s + SHARE_RELEASE_S)
-    return {
-        site_id: replace(
-            each,
-            held_kw=rise * register.taken_kw(site_id, now_s),
-            held_until_s=max(each.held_until_s, until_s),
-            held_rise=rise * (each.held_rise if each.held_at(now_s) else 1.0),
-        )
-        for site_id in register.sites
-        if (each := register.of(site_id)).key != NEW.key
-    }
-
-
-def _with_rises_undone(register: Register, cap_kw: float) -> dict[str, Enrolment]:
-    """The enrolments under this cap. If it is lower, what was held as a part of the cap falls with it."""
-    fall, enrolments = min(cap_kw / register.feeder.cap_kw, 1.0), {}
-    for site_id, each in register.enrolments.items():
-        rise = max(each.held_rise * fall, min(each.held_rise, 1.0))
-        enrolments[site_id] = replace(each, held_kw=each.held_kw / each.held_rise * rise, held_rise=rise)
-    return enrolments
-
-
-def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
-    return Put(layout.FEEDERS, encode(sizes | {feeder.feeder_id: len(feeder.sites)}))
-
-
-def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
+def _with(register: Register, site: Site) -> Feeder:
+    """The roster with this farm added or changed."""
     sites = register.sites | {site.site_id: site}
-    feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
-    if site.import_kw != register.sites.get(site.site_id, site).import_kw:
-        feeder = _with_overruling(feeder, site.site_id, False)  # The order was about the old figure.
-    was = register.sites.get(site.site_id)
-    if not site.installed and (not was or was.installed) and feeder.uninstalled_peak_kw is not None:
-        # The operator's figure was for the other sites.
-        feeder = replace(feeder, uninstalled_peak_kw=register.feeder.uninstalled_kw + site.connection_kw[0])
-    return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+    peak_kw = uninstalled_peak_after(register.feeder, [site])
+    return replace(
+        register.feeder, sites=tuple(sites[each] for each in sorted(sites)), uninstalled_peak_kw=peak_kw
+    )
 
 
 def _raised_peak_in_words(before: Feeder, after: Feeder) -> str:
@@ -318,48 +256,6 @@ def _raised_peak_in_words(before: Feeder, after: Feeder) -> str:
         f" With its connection, the uninstalled sites' peak is taken as {after.uninstalled_peak_kw:g} kW: "
         f"correct that with `lowmere feeders set-check {after.feeder_id} --uninstalled-peak-kw`."
     )
-
-
-def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder:
-    others = set(feeder.overruled) - {site_id}
-    return replace(feeder, overruled=tuple(sorted(others | {site_id} if is_overruled else others)))
-
-
-def _must_fit(call: RequestContext, before: Register, register: Register) -> None:
-    """Raises Conflict if a change takes the shares over the cap or the connections over the sum, or further.
-
-    The rounded shares in sites.csv may be a hair over already.
-    """
-    feeder, now_s = register.feeder, call.clock.now_s()
-    if part_of_sum_room(feeder) > max(part_of_sum_room(before.feeder), 1):
-        raise Conflict(too_large_to_sum(feeder))
-    must_be_held(call, register, feeder)
-    was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
-    if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
-        return
-    problem = f"the shares of feeder {feeder.feeder_id} would be {taken_kw:.10g} kW"
-    problem += f", over a cap of {feeder.cap_kw:.10g} kW"
-    if holders := [site_id for site_id in register.sites if register.of(site_id).held_at(now_s)]:
-        problem += f", counting the old shares of {', '.join(holders[:5])}, until they confirm their new ones"
-    raise Conflict(problem)
-
-
-def must_be_held(call: RequestContext, register: Register, feeder: Feeder) -> None:
-    """Raises Conflict for branches or an export cap that can't be held. Shares not yet given up count too."""
-    if feeder.branches:
-        now_s = call.clock.now_s()
-        # A rise of the feeder's cap raises what is held of that cap, but not of a branch's.
-        held_kw = {name: each.held_at(now_s) / each.held_rise for name, each in register.enrolments.items()}
-        sites = (
-            replace(site, share_kw=max(site.share_kw, held_kw.get(site.site_id, 0))) for site in feeder.sites
-        )
-        feeder = replace(feeder, sites=tuple(sites))
-    if problem := layout_problem(feeder):
-        raise Conflict(problem)
-
-
-def _puts(feeder: Feeder, enrolments: dict[str, Enrolment]) -> list[Put]:
-    return [put_roster(feeder), put_enrolments(feeder.feeder_id, enrolments)]
 
 
 def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFarm:

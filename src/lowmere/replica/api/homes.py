@@ -1,6 +1,7 @@
 """Which feeder each farm is on, so that a request about one farm reads only that feeder's register."""
 
 import asyncio
+from collections.abc import Set
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode
@@ -25,6 +26,17 @@ class Homes:
         async with self._refreshing:
             await refresh(client, self._site_ids)
         return await self._known_home(client, site_id, listed)
+
+    async def any_listed(
+        self, client: Client, site_ids: Set[str], feeder_ids: Set[str]
+    ) -> tuple[str, str] | None:
+        """One of these farms that is on one of these feeders, and its feeder. No commit depends on this."""
+        async with self._refreshing:
+            await refresh(client, self._site_ids)
+        for feeder_id, listed in self._site_ids.rows.items():
+            if feeder_id in feeder_ids and (found := listed & site_ids):
+                return min(found), feeder_id
+        return None
 
     async def _known_home(self, client: Client, site_id: str, listed: dict[str, int]) -> Register | None:
         homes = [

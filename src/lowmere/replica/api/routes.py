@@ -103,10 +103,13 @@ class Transaction:
     async def _give_way(self) -> Sequence[Operation]:
         return []
 
-    async def commit(self, what: AuditEvent, *writes: Operation, who: str | None = None) -> None:
+    async def commit(
+        self, what: AuditEvent, *writes: Operation, who: str | None = None, tidying: Sequence[Operation] = ()
+    ) -> None:
         """Store the writes and their audit entry together, by default in the caller's name.
 
         If a condition fails, it doesn't return: `update` runs the handler again from its start.
+        `tidying` is stored with them, whatever has been written to its keys meanwhile.
         """
         unread = {each.key for each in writes} - {each.key for each in self.conditions}
         gaps, *_ = await self.read(layout.GAP, *sorted(unread))
@@ -120,7 +123,7 @@ class Transaction:
             writes = (*writes, Put(layout.DELETED, b""))
         writes = tuple(await with_readable_rosters(self.client, writes))
         ending = await self._give_way()
-        while not await self._store(who or self.who, what, [*writes, *ending]):
+        while not await self._store(who or self.who, what, [*writes, *tidying, *ending]):
             # If only the logins have changed, what was decided stands, and the caller need not ask again.
             if not (await self.client.txn(self.conditions, ())).succeeded:
                 raise Stale

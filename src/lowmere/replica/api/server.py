@@ -27,6 +27,7 @@ from lowmere.replica.api import (
     overrides,
     proof,
     replicas,
+    rosters,
     rounds,
     savings,
     status,
@@ -38,6 +39,7 @@ from lowmere.replica.api.connections import LoginLimiter
 from lowmere.replica.api.homes import Homes
 from lowmere.replica.api.login import CONFIG, FOR_NETWORKS, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
+from lowmere.replica.api.roster_change import Misfit
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.replica.api.usual_reads import usual_reads
 from lowmere.replica.config import ReplicaConfig
@@ -73,6 +75,7 @@ _CHANGING = (
     operators,
     overrides,
     replicas,
+    rosters,
     tariff,
 )
 _OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, savings, status
@@ -85,6 +88,7 @@ PATIENCE_S = 30.0  # for a request's body to come and its change to be made; les
 STATUS_CODES: dict[type, int] = {
     NotFound: 404,
     Conflict: 409,
+    Misfit: 409,
     WrongClock: 421,
     NoOwner: 503,
     MissingHistory: 503,

@@ -121,9 +121,8 @@ class RosterSync:
         if not read or read is before:
             return
         self.register, self._confirmed = read, set()
-        changed = (
-            {each for each, site in before.sites.items() if read.sites.get(each) != site} if before else ()
-        )
+        stayed = before.sites.keys() & read.sites.keys() if before else ()
+        changed = {each for each in stayed if before and before.as_told(each) != read.as_told(each)}
         for site_id, connection in self._connections.items():
             if refusal(read, connection):
                 connection.close()
@@ -138,7 +137,11 @@ class RosterSync:
         If the farm and we differ, it may be we who are behind. It must never be told an older share.
         """
         register = self.register
-        if not register or refusal(register, connection) or hello.site != register.sites[connection.site_id]:
+        if (
+            not register
+            or refusal(register, connection)
+            or hello.site != register.as_told(connection.site_id)
+        ):
             await self.refresh()
         if self._rotated(connection, hello):
             self._rotating[connection] = hello
@@ -230,7 +233,7 @@ class RosterSync:
         if not register:
             return
         enrolment = register.of(site_id)
-        is_behind = (hello.site, hello.refitted_s) != (register.sites[site_id], enrolment.refitted_s)
+        is_behind = (hello.site, hello.refitted_s) != (register.as_told(site_id), enrolment.refitted_s)
         is_loss_news = loss and hello.no_rises_until_s != loss.no_rises_until_s
         if is_behind or is_loss_news or hello.wants_listing or enrolment.held_kw:
             self._tell(register, connection)
@@ -256,13 +259,13 @@ class RosterSync:
                 await persist(self.refresh)
 
     async def _free(self, register: Register, site_ids: list[str], wait_s: float) -> None:
-        freed = {each: replace(register.of(each), held_kw=0.0, held_until_s=0.0) for each in site_ids}
+        freed = {each: register.of(each).freed() for each in site_ids}
         who = f"farm {', '.join(site_ids)}"
         what = AuditEvent("confirmed a lower share", AuditKind.SHARE_FREED)
         await change(self._client, who, what, register.unchanged(), [register.put(freed)])
 
     def _tell(self, register: Register, connection: Peer) -> None:
-        site = on_roster = register.sites[connection.site_id]
+        site, on_roster = register.as_told(connection.site_id), register.sites[connection.site_id]
         if self._loss:
             site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
         self._shares_kw[site.site_id] = site.share_kw

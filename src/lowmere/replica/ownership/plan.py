@@ -84,7 +84,7 @@ def store_patience_s(view: ClusterView) -> float:
 
 
 def _must_leave(me: WorkerId, view: ClusterView, feeder_id: str, holding: Holding) -> bool:
-    if view.fences.get(feeder_id) != holding.fence or me not in view.live:
+    if view.fences.get(feeder_id) != holding.fence or me not in view.live or feeder_id not in view.sizes:
         return True
     # After a failure, only once the others can know of it, or we would take the feeder straight back.
     return holding.has_ended and (feeder_id in view.vacant or not holding.has_failed)

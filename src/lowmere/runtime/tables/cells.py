@@ -43,9 +43,11 @@ class Row:
         return bad_cell(self.table.path, self.number, column, problem)
 
 
-def read_table(path: Path, columns: Sequence[str]) -> Table:
+def read_table(path: Path, columns: Sequence[str], most_bytes: int = 0) -> Table:
     """A CSV file that has these columns, and maybe others. Raises BadInput."""
-    table = Table.read(path, lambda names: len(set(columns).intersection(map(column_key, names))))
+    table = Table.read(
+        path, lambda names: len(set(columns).intersection(map(column_key, names))), None, most_bytes
+    )
     require_columns(f"{path}, row {table.header_row}", list(map(column_key, table.header)), columns)
     return table
 
@@ -76,13 +78,15 @@ def _sums_up(row: Row) -> bool:
 
 def _without_unit(text: str, column: str) -> str:
     """A cell without the unit that ends its column's name, such as the kW of `50 kW` in `share_kw`."""
+    if text[-1:].isdigit():
+        return text
     unit = column.rpartition("_")[2]
     return re.sub(rf"(?i) ?{unit}$", "", text) if unit in ("kw", "kwh", "s", "h") else text
 
 
-def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
+def read_rows(path: Path, columns: Sequence[str], most_bytes: int = 0) -> Iterator[Row]:
     """The rows of a CSV file that has these columns, and maybe others."""
-    return rows_of(read_table(path, columns))
+    return rows_of(read_table(path, columns, most_bytes))
 
 
 def time_reader(table: Table, *columns: str, has_gaps: bool = False) -> TimeReader:

@@ -64,18 +64,19 @@ def is_total(cells: Iterable[str], stamp: str) -> bool:
     return any({key, *key.split("_")} & _SUMMARIES for key in map(column_key, labels))
 
 
-def read_text(path: Path) -> str:
+def read_text(path: Path, most_bytes: int = 0) -> str:
     """The text of a file in UTF-8, UTF-16 or Windows-1252. Raises BadInput."""
     import chardet
 
+    most_bytes = most_bytes or MAX_BYTES
     try:
         with path.open("rb") as file:
-            data = file.read(MAX_BYTES + 1)
+            data = file.read(most_bytes + 1)
     except OSError as error:
         raise BadInput(f"{path}: can't be read ({error.strerror})") from None
-    if len(data) > MAX_BYTES:
-        raise BadInput(f"{path}: is over {MAX_BYTES // 10**6} MB; split it, or export fewer rows")
-    encoding = chardet.detect(data, include_encodings=ENCODINGS, max_bytes=MAX_BYTES)["encoding"]
+    if len(data) > most_bytes:
+        raise BadInput(f"{path}: is over {most_bytes // 10**6} MB; split it, or export fewer rows")
+    encoding = chardet.detect(data, include_encodings=ENCODINGS, max_bytes=most_bytes)["encoding"]
     if not encoding or "\0" in (text := data.decode(encoding, errors="replace")):
         raise BadInput(f"{path}: is not plain text; save it as CSV in UTF-8")
     return text.removeprefix("\xef\xbb\xbf")  # UTF-8's mark, in a file that has other bytes too
@@ -92,12 +93,17 @@ class Table:
     header_row: int  # As an editor counts lines, from 1.
 
     @staticmethod
-    def read(path: Path, likeness: Callable[[Sequence[str]], int], header_row: int | None = None) -> "Table":
+    def read(
+        path: Path,
+        likeness: Callable[[Sequence[str]], int],
+        header_row: int | None = None,
+        most_bytes: int = 0,
+    ) -> "Table":
         """The table whose header is at `header_row`, or the first early line that `likeness` scores highest.
 
         Every kind of space is read as a plain one.
         """
-        text = _INVISIBLE.sub("", _OTHER_SPACES.sub(" ", read_text(path)))
+        text = _INVISIBLE.sub("", _OTHER_SPACES.sub(" ", read_text(path, most_bytes)))
         start, stop = (header_row - 1, header_row) if header_row else (0, LONGEST_PREAMBLE)
         found = [
             Table(path, text, delimiter, _names(line[0], delimiter), number)

@@ -1,0 +1,186 @@
+"""Making a co-op match a folder of rosters, and writing that folder."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec import Struct
+
+from lowmere.core.grid.roster_diff import Difference, differences, homes_of, summary
+from lowmere.core.grid.site import Feeder
+from lowmere.errors import UserError
+from lowmere.operator.connection import UNCHANGED, Connection, segment
+from lowmere.provision.roster_folder import RosterFolder, write_folder
+from lowmere.replica.answers.rosters import (
+    MOST_FARMS,
+    PAGE_FARMS,
+    PAGE_FEEDERS,
+    GroupResult,
+    NewRoster,
+    NewRosters,
+    RosterPage,
+    StoredRoster,
+)
+
+Progress = Callable[[int, int], object]  # is given how many feeders are done, and of how many
+Group = list[NewRoster]  # Feeders that exchange farms change together.
+LOOK_S = 0.5
+
+
+class Exported(Struct, frozen=True):
+    """How much `export` wrote."""
+
+    folder: str
+    feeders: int
+    branches: int
+    farms: int
+
+
+class Applied(Struct, frozen=True):
+    """What `apply` did, or in a dry run what it would do."""
+
+    differences: list[Difference]  # between the co-op as it was and the folder
+    notes: list[str]
+    # The feeders that stay as they are until farms have confirmed lower shares, and those farms.
+    waiting: dict[str, list[str]]
+
+
+def export(connection: Connection, folder: Path) -> Exported:
+    """Writes feeders.csv, sites.csv and branches.csv into a folder that has none of them."""
+    feeders = [each.roster for each in read_stored(connection).values()]
+    write_folder(folder, feeders)
+    farms, branches = sum(len(each.sites) for each in feeders), sum(len(each.branches) for each in feeders)
+    return Exported(str(folder), len(feeders), branches, farms)
+
+
+def apply(
+    connection: Connection,
+    folder: Path,
+    *,
+    dry_run: bool = False,
+    consent: bool | Callable[[Applied], bool] = False,
+    insist: bool = False,
+    wait_s: float = 0.0,
+    progress: Progress = lambda done, total: None,
+) -> Applied:
+    """See `Client.apply`. Nothing is changed until the cluster has checked all of it."""
+    listed, stored = RosterFolder.read(folder), read_stored(connection)
+    before = {feeder_id: each.roster for feeder_id, each in stored.items()}
+    after = listed.over(before, {site_id for each in stored.values() for site_id in each.joined})
+    for warning in listed.review(before, after.values()).conclude(insist):
+        connection.tell(f"Warning: {warning}")
+    found, groups = differences(before, after), _groups(stored, after)
+    trial = _Sending(connection, f"rosters?insist={str(insist).lower()}&dry_run=true")
+    trial.send(groups)
+    plan = Applied(found, trial.notes, trial.waiting)
+    if dry_run:
+        return plan
+    grave = [each for each in found if each.needs_consent]
+    if grave and not (consent(plan) if callable(consent) else consent):
+        raise UserError(
+            f"this needs your consent, so nothing was changed: {summary(grave)}. First: {grave[0]}"
+        )
+    sending = _Sending(connection, f"rosters?insist={str(insist).lower()}", progress, sum(map(len, groups)))
+    try:
+        left, until_s = sending.send(groups), time.monotonic() + wait_s
+        while left and time.monotonic() < until_s:
+            time.sleep(LOOK_S)
+            left = sending.send(left)
+    except UserError as error:
+        how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
+        error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
+        raise
+    return Applied(found, sending.notes, sending.waiting)
+
+
+def read_stored(connection: Connection) -> dict[str, StoredRoster]:
+    """Every feeder's roster, by feeder_id. Each farm is on one of them, whatever is moved meanwhile."""
+    found, edition = dict[str, StoredRoster](), None
+    while True:
+        page: RosterPage = connection.ask(
+            "GET", f"rosters?after={segment(max(found, default=''))}", into=RosterPage
+        )
+        if edition not in (None, page.edition):
+            found, edition = {}, None
+            continue
+        found |= {each.roster.feeder_id: each for each in page.rosters}
+        if page.is_last:
+            return found
+        edition = page.edition
+
+
+def _groups(stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> list[Group]:
+    """The feeders that must change, with those that exchange farms together."""
+    together = {
+        name: [name]
+        for name in sorted(stored.keys() | after.keys())
+        if name not in stored or stored[name].is_lowering or stored[name].roster != after.get(name)
+    }
+    homes = homes_of(stored[name].roster for name in together if name in stored)
+    for name in together:
+        for site in after[name].sites if name in after else ():
+            if (home := homes.get(site.site_id)) and (other := together[home[0].feeder_id]) is not together[
+                name
+            ]:
+                together[name] += other
+                together.update(dict.fromkeys(other, together[name]))
+    groups = [
+        [
+            NewRoster(name, after.get(name), stored[name].digest if name in stored else "")
+            for name in sorted(names)
+        ]
+        for first, names in together.items()
+        if first == names[0]
+    ]
+    for group in groups:
+        if (farms := _farms(group)) > MOST_FARMS:
+            raise UserError(
+                f"moves tie {len(group)} feeder(s) with {farms:,} farms into one change, from "
+                f"{group[0].feeder_id} on; expected at most {MOST_FARMS:,}. Move fewer farms at a time"
+            )
+    return groups
+
+
+def _farms(group: Iterable[NewRoster]) -> int:
+    return sum(len(each.roster.sites) for each in group if each.roster)
+
+
+def _batches(groups: Sequence[Group]) -> Iterator[list[Group]]:
+    batch, farms, feeders = list[Group](), 0, 0
+    for group in groups:
+        farms, feeders = farms + _farms(group), feeders + len(group)
+        if batch and (farms > PAGE_FARMS or feeders > PAGE_FEEDERS):
+            yield batch
+            batch, farms, feeders = [], _farms(group), len(group)
+        batch.append(group)
+    if batch:
+        yield batch
+
+
+@dataclass
+class _Sending:
+    """Sends groups to the API, and keeps what it answers."""
+
+    connection: Connection
+    path: str
+    progress: Progress = lambda done, total: None
+    total: int = 0
+    done: int = 0
+    notes: list[str] = field(default_factory=list)
+    waiting: dict[str, list[str]] = field(default_factory=dict)
+
+    def send(self, groups: Sequence[Group]) -> list[Group]:
+        """Returns those that wait for farms to confirm lower shares."""
+        left, self.waiting = [], {}
+        for batch in _batches(groups):
+            results = self.connection.ask("POST", self.path, NewRosters(batch), into=list[GroupResult])
+            for group, result in zip(batch, results, strict=True):
+                self.notes += result.notes
+                if result.is_made:
+                    self.done += len(group)
+                else:
+                    left.append(group)
+                    self.waiting |= {each.feeder_id: result.waits_for for each in group}
+            self.progress(self.done, self.total)
+        return left
