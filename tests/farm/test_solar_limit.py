@@ -2,15 +2,20 @@
 
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.control.grant import HeardSignal
 from lowmere.core.control.step import IDLE, Bounds
+from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import DAY
 from lowmere.core.limits.gaps import unmeasured_kw
 from lowmere.core.protocol.farm.local import gaps
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
+from tests.farm.test_signal import with_an_award
 
 
 async def test_a_limit_is_sent_with_each_command_lifted_with_no_cap_and_reported_if_refused(tmp_path):
@@ -181,3 +186,28 @@ async def test_a_farm_with_no_export_and_no_solar_limit_is_sent_none_and_reports
     trust.site = replace(trust.site, export_kw=0.0)
     await rig.run(3)
     assert not rig.program.loop.troubles
+
+
+@pytest.mark.parametrize(("export_price", "limit_kw"), [(-0.1, 20), (0.0, math.inf)])
+async def test_a_real_farm_limits_its_solar_to_its_demand_while_export_costs_money(
+    tmp_path, export_price, limit_kw
+):
+    async def limit_solar(*figures):
+        sent.append(figures)
+
+    def with_sun(sample):
+        solar_kw = min(60.0, sent[-1][0]) if sent else 60.0
+        return sample._replace(grid_kw=sample.grid_kw - solar_kw, solar_kw=solar_kw)
+
+    rig, sent = Rig(tmp_path), []
+    rig.can_curtail, rig.limit_solar, rig.spoil = True, limit_solar, with_sun
+    await with_an_award(rig)
+    rig.stored_kwh, client = SITE.battery.kwh, rig.program.round_client
+    outlook = client.machine.limits.outlook
+    client.hear(NewRoundInputs(replace(outlook, export_price=pack(np.full(3 * DAY, export_price)))))
+    for _ in range(4):
+        client.machine.battery.signal.held = HeardSignal(rig.time_s, increment=1.0)
+        await rig.run(9)
+    assert sent[-1][:2] == (pytest.approx(limit_kw), math.inf) and not rig.program.loop.troubles
+    await rig.run(30)
+    assert sent[-1][0] == math.inf

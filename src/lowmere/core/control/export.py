@@ -12,6 +12,13 @@ Shedding is to export what discharge is to import. It begins only once the feede
 with every lease ended. It can take the leave under the share, and under zero: the farm's own load and battery
 then take up solar that a neighbour can't limit.
 
+While export costs money, a farm that can curtail lowers a leave of its own, down to zero. That raises its
+draw as charging does, so each step spends what the battery leaves of a grant:
+
+    price leave = min(price leave, its measured export) - (grant - charging),   at each signal
+
+It ends with the grant, and as soon as the feeder may need that solar.
+
 Solar is limited only by what the battery is measured to take, so a battery that is full or stalls causes no
 export. Discharge doesn't lower the limit: the battery only covers load that the sun leaves.
 """
@@ -20,7 +27,7 @@ import math
 
 import numba
 
-from lowmere.core.control.grant import INCREMENT_LIFE_S, LIFE_S
+from lowmere.core.control.grant import BY_METERS_S, INCREMENT_LIFE_S, LIFE_S
 from lowmere.core.grid.time import INTERVAL_S
 
 AT_LIMIT = 0.98  # of its limit: solar that gives this much is taken to be curtailed
@@ -39,6 +46,7 @@ EXPORT_FIELDS = [
     ("solar_limit_kw", "f8"),  # as last commanded; inf with no export cap
     ("shown_kw", "f8"),  # the battery's power at the last sample, as the live sum is told it
     ("export_lease_kw", "f8"),
+    ("price_leave_kw", "f8"),  # what it lets itself export while that costs money; otherwise inf
     ("export_signal_s", "f8"),  # when the last signal with a lease was issued
     ("export_increments", "f8", (_INCREMENTS, 2)),  # newest first: when each was issued, and its kW
     ("is_shedding", "i8"),  # If so, its lease holds even under its share.
@@ -93,6 +101,27 @@ def _held_kw(state, uptime_s, bounds):  # type: ignore[no-untyped-def]
         return max(bounds.export_share_kw, bounds.needed_export_kw)
     lease_kw = min(state.export_lease_kw, bounds.export_kw)
     return lease_kw if state.is_shedding else max(lease_kw, bounds.export_share_kw)
+
+
+@numba.njit(cache=True)
+def may_curtail_for_price(state, bounds, signal):  # type: ignore[no-untyped-def]
+    """Whether export costs money, and a grant says that the feeder can do without it.
+
+    With two meters a whole cut may be a probe, which returning solar would spoil.
+    """
+    is_full = signal.discharge > 0 or (signal.cut >= 1 and signal.reading_age_s >= BY_METERS_S)
+    return (
+        bounds.export_costs > 0 and state.releases_awards > 0 and bounds.award_kw > -math.inf and not is_full
+    )
+
+
+@numba.njit(cache=True)
+def lower_price_leave(state, sample):  # type: ignore[no-untyped-def]
+    """Spend on curtailment what the battery's new setpoint leaves of a new grant."""
+    export_kw = sample.solar_kw - sample.demand_kw - max(state.setpoint_kw, 0.0)
+    spare_kw = state.grant_kw - max(state.setpoint_kw, 0.0)
+    if export_kw > 0 and spare_kw > 0:
+        state.price_leave_kw = max(min(state.price_leave_kw, export_kw) - spare_kw, 0.0)
 
 
 @numba.njit(cache=True)

@@ -32,7 +32,14 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from lowmere.core.control.export import excess_kw, leave_kw, shown_charging_kw, solar_limit_kw
+from lowmere.core.control.export import (
+    excess_kw,
+    leave_kw,
+    lower_price_leave,
+    may_curtail_for_price,
+    shown_charging_kw,
+    solar_limit_kw,
+)
 from lowmere.core.control.grant import BY_METERS_S, LIFE_S, renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, LEAST_MOVE_KW, validate
 from lowmere.core.control.planner import BatteryParams, Targets, move_kw
@@ -82,6 +89,7 @@ class Bounds(NamedTuple):
         math.inf
     )  # its own timed limit now. `import_kw` includes it, and `share_kw` its mean
     measured_kw: float = -math.inf  # what a grant may release in place of the award, if two meters steer
+    export_costs: float = 0.0  # 1 while export costs money, if the farm can curtail
 
 
 class StepInputs(NamedTuple):
@@ -115,13 +123,23 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         if passes_award(inputs.bounds, signal):
             awarded_kw, inputs = (
                 max(inputs.bounds.award_kw - demand_kw + solar_kw, 0.0),
-                _beyond_award(inputs),
+                _with_award(inputs, inputs.bounds.measured_kw),
             )
             state.passed_in = now_s // INTERVAL_S
+        was_signal_s = state.signal_s
         may_rise = renew_grant(state, uptime_s, battery_kw, was_kw, ratings.battery_kw, signal, awarded_kw)
         exported_kw, least_kw, state.shown_kw = np.inf, -np.inf, figures[2]
         if inputs.bounds.export_share_kw < np.inf:
             exported_kw = leave_kw(state, uptime_s, sample, inputs.bounds, signal)
+        else:
+            state.exported_over_kws = 0.0  # Only a cap's excess is made up for.
+        is_priced = may_curtail_for_price(state, inputs.bounds, signal)
+        if not is_priced:
+            state.price_leave_kw = np.inf
+        if state.price_leave_kw < np.inf and inputs.bounds.award_kw < 0:
+            inputs = _with_award(inputs, 0.0)  # Curtailment has raised the draw, under grants of its own.
+        exported_kw = min(exported_kw, state.price_leave_kw)
+        if exported_kw < np.inf:
             state.shown_kw = shown_charging_kw(figures[2], grid_kw)
             least_kw = excess_kw(state, sample, was_limit_kw, exported_kw, inputs.battery.kw)
         if uptime_s < signal.issued_s + LIFE_S:
@@ -129,8 +147,13 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
         state.setpoint_kw = throttle * step(state, sample, inputs, least_kw) + 0.0  # never -0.0
         if not may_rise:
             state.setpoint_kw = min(state.setpoint_kw, max(was_kw, 0.0))
-        if inputs.bounds.export_share_kw < np.inf:
+        if is_priced and state.signal_s > was_signal_s:
+            lower_price_leave(state, sample)
+        exported_kw = min(exported_kw, state.price_leave_kw)
+        if exported_kw < np.inf:
             state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
+    else:
+        state.price_leave_kw = np.inf
     return verdict
 
 
@@ -142,9 +165,9 @@ def passes_award(bounds, signal):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True, inline="always")
-def _beyond_award(inputs):  # type: ignore[no-untyped-def]
+def _with_award(inputs, award_kw):  # type: ignore[no-untyped-def]
     targets, bounds, battery = inputs
-    return StepInputs(targets, Bounds(bounds[0], bounds.measured_kw, *bounds[2:]), battery)
+    return StepInputs(targets, Bounds(bounds[0], award_kw, *bounds[2:]), battery)
 
 
 @numba.njit(cache=True, inline="always")

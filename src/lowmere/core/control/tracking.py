@@ -94,7 +94,7 @@ def new_states(count: int) -> Any:
     states["now_s"] = states["peak_kw"] = states["largest_s"] = states["signal_s"] = -np.inf
     states["awarded_in"], states["lapses_s"] = -1, np.inf
     states["solar_limit_kw"], states["export_signal_s"] = np.inf, -np.inf
-    states["spent_to_kwh"] = np.inf
+    states["spent_to_kwh"] = states["price_leave_kw"] = np.inf
     states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1

@@ -61,7 +61,7 @@ class HostedFarm(Struct, frozen=True):
     noise: LiveNoise
     place: int  # among its feeder's installed farms
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
-    can_curtail: bool = False  # Its inverter is set up for that, since it is under a cap on export.
+    can_curtail: bool = False  # Its inverter is set up for that.
     demand_tariff: DemandTariff | None = None  # if the fleet gives it a `demand_price` of its own
 
 

@@ -158,7 +158,8 @@ class SimulatedFarm:
             return sampled_kw
         if uptime_s > self._stepped_s + STEP_S or not battery.live_kw(self._stepped_s):
             return None
-        shown_kw = row[POWER] if battery.export_share_kw is None else battery.control_state["shown_kw"]
+        is_limited = battery.control_state["solar_limit_kw"] < math.inf
+        shown_kw = battery.control_state["shown_kw"] if is_limited else row[POWER]
         return float(row[DEMAND] - row[SOLAR] + row[CURTAILED] + row[POWER]), float(shown_kw)
 
     def _on_crash(self, left: FarmDisk) -> None:

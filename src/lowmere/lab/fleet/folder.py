@@ -122,6 +122,7 @@ class Fleet:
     timezone: str = "UTC"
     tariffs: Mapping[str, Tariff] = dataclasses.field(default_factory=dict)  # by tariff_id
     demand_prices: Mapping[str, float] = dataclasses.field(default_factory=dict)  # by site, per kW and month
+    curtailing: frozenset[str] = frozenset()  # the sites whose `curtails` is stated, and not just the default
 
     @property
     def rounds(self) -> int:
@@ -173,6 +174,11 @@ class Fleet:
         return [cap for cap in self.caps if cap.feeder_id == feeder_id and cap.covers(site)]
 
     def may_curtail(self, site_id: str) -> bool:
+        """Whether a site's inverter is set up to be limited: for a cap, or for export that costs money."""
+        sold = self.tariff(self.site(site_id).tariff_id).export_price
+        return self.is_export_capped(site_id) or (site_id in self.curtailing and bool((sold < 0).any()))
+
+    def is_export_capped(self, site_id: str) -> bool:
         """Whether a site is ever under a cap on export."""
         is_timed = any(cap.direction == "export" for cap in self.caps_over(site_id))
         return is_timed or self.feeder_of(site_id).export_cap_kw is not None
@@ -225,7 +231,11 @@ def read_fleet(path: Path | str) -> Fleet:
     fleet = Fleet(
         feeders, site_ids, span.start, demand_kw, solar_kw, *prices, caps, folder.resolve(), currency
     )
-    fleet = dataclasses.replace(fleet, demand_prices=read_demand_prices(folder / "sites.csv"))
+    rows = (row for row in cells.read_rows(folder / "sites.csv", ("site_id",)) if row.cells.get("curtails"))
+    stated = (row.text("site_id", cells.identifier) for row in rows)
+    curtailing = frozenset(site_id for site_id in stated if fleet.site(site_id).curtails)
+    demand_prices = read_demand_prices(folder / "sites.csv")
+    fleet = dataclasses.replace(fleet, demand_prices=demand_prices, curtailing=curtailing)
     return with_connections(dataclasses.replace(fleet, timezone=_timezone(folder, tariffs), tariffs=others))
 
 
@@ -407,7 +417,7 @@ def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
         *limits,
         int(site.installed),
         site.branch_id,
-        int(site.curtails),
+        None if site.curtails and site_id not in fleet.curtailing else int(site.curtails),
         site.tariff_id,
         *([fleet.demand_prices.get(site_id, 0)] if fleet.demand_prices else []),
     )

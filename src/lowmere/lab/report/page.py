@@ -218,9 +218,9 @@ def _saving_section(found: Findings) -> Iterable[str]:
     if scored(found.accounts).start:
         yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
     else:
-        yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"
+        yield "<p>Batteries start half full. In a short run, that is a large part of every saving.</p>"
     if found.run.curtailed_kw.any():
-        yield "<p>The optimum knows no export cap, so the first plot values all sun as if it were sold.</p>"
+        yield "<p>The optimum never curtails, so the first plot values all sun as if it were sold.</p>"
     yield _figure(plots.saving_over_time, found)
     yield _figure(plots.saving_by_farm, found)
     batteries_kwh = found.accounts.batteries[:, 0]

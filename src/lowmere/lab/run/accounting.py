@@ -138,7 +138,7 @@ class Accounting:
     def savings(self, powers: Powers) -> Floats:
         """Site x interval: the bill with idle batteries, less the bill as dispatched and the wear.
 
-        Curtailed sun earns nothing in either bill.
+        Sun that is curtailed under an export cap earns nothing in either bill.
         """
         return self._savings(powers, self._curtailed_if_idle_kw(powers))
 
@@ -175,6 +175,8 @@ class Accounting:
 
         A farm that stored its own surplus would have lost that first.
         """
+        is_capped = np.array([[self.fleet.is_export_capped(each)] for each in self.fleet.site_ids])
+        powers = powers._replace(curtailed_kw=powers.curtailed_kw * is_capped)
         curtailed_kw = powers.curtailed_kw.copy()
         limits = (
             limit

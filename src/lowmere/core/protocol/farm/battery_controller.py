@@ -55,7 +55,7 @@ class BatteryCommand(NamedTuple):
     ends_s: float = math.inf  # the uptime by which it must have run out, since the signal behind it lapses
     bounds: Bounds | None = None  # None if it could not plan
     is_tracked: bool = False  # whether the sample was believed, and counts in the interval's means
-    solar_limit_kw: float | None = None  # the most that the panels may give; None with no export cap
+    solar_limit_kw: float | None = None  # the most that the panels may give; None if nothing limits them
     solar_fallback_kw: float = math.inf  # the same, once this command has run out
 
     @property
@@ -82,7 +82,7 @@ class BatteryController:
         self.stored_kwh = self.site.battery.kwh / 2
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.scale = Scale.PROVED
-        self.can_curtail = False  # whether the installer has set its solar inverter up for an export cap
+        self.can_curtail = False  # whether the installer has set its solar inverter up to be limited
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
         # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
@@ -184,6 +184,8 @@ class BatteryController:
         if (heard := self._limits.outlook) and heard.site_limits:
             spans = heard.site_spans(self.site.site_id, "import")
             inputs = inputs._replace(bounds=_under_own_limit(inputs.bounds, spans, *self._during))
+        if self.can_curtail and inputs.targets.export_price < 0 and not self.control_state["is_shadow"]:
+            inputs = inputs._replace(bounds=inputs.bounds._replace(export_costs=float(self.site.curtails)))
         if not (share := self._export_share()):
             return inputs
         bounds = inputs.bounds._replace(
@@ -212,9 +214,14 @@ class BatteryController:
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
         if later := self._export_share(FALLBACK_INTERVALS):
             command = command._replace(solar_fallback_kw=later.kw)
-        if (share_kw := self.export_share_kw) is None:
-            return command
+        if command.troubles or not sample.has_solar:
+            self.control_state["price_leave_kw"] = math.inf
         limit_kw = float(self.control_state["solar_limit_kw"])
+        if (share_kw := self.export_share_kw) is None:
+            if self.control_state["price_leave_kw"] < math.inf:
+                return command._replace(solar_limit_kw=limit_kw)
+            self.control_state["solar_limit_kw"] = math.inf
+            return command
         if command.troubles.keys() == {"battery"} and sample.has_solar:
             limit_kw = limit_without_battery_kw(self.control_state, moment, sample, share_kw)
         elif not command.is_tracked or not sample.has_solar:
@@ -272,7 +279,7 @@ class BatteryController:
             demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
             self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh))
             inputs = self.plan(moment, interval)
-            if sample.solar_kw > AT_LIMIT * state["solar_limit_kw"] and self.export_share_kw is not None:
+            if sample.solar_kw > AT_LIMIT * state["solar_limit_kw"]:
                 self._curtailed_in = interval
             if self._curtailed_in == interval:
                 load_kw = sample.demand_kw - sample.solar_kw
