@@ -26,7 +26,9 @@ from lowmere.lab.fleet import folder as fleet_folder
 from lowmere.lab.fleet import synthetic
 from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.report import sizes
 from lowmere.lab.report.result import Result, Totals
+from lowmere.lab.report.sizes_output import MOST_OF_A_YEAR_DAYS, coverage, write_sizes
 from lowmere.lab.report.with_meters import with_meters
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
@@ -53,6 +55,7 @@ __all__ = [
     "read_fleet",
     "read_run",
     "rule_names",
+    "size",
     "study",
     "write_fleet",
 ]
@@ -220,6 +223,52 @@ def compare(
         totals = study(fleet, rule, model=model, seed=seed, **options).score
         rows.append((fleet_name, rule_name, model_name, seed, *totals))
     return pd.DataFrame(rows, columns=["fleet", "rule", "model", "seed", *Totals._fields])
+
+
+def size(
+    fleet: Fleet,
+    kwh: Iterable[float],
+    price_per_kwh: float,
+    *,
+    fixed_cost: float = 0.0,
+    years: float = 12.0,
+    interest: float = 0.06,
+    weeks_of_year: int = sizes.WEEKS,
+    seed: int = 0,
+    processes: int | None = None,
+    out: Path | str | None = None,
+) -> pd.DataFrame:
+    """Studies each battery size at every farm, as `lowmere study --sizes` does, and returns a row for each.
+
+    The columns are the fields of `SizeResult`. Money is the mean farm's. It warns if seasons are missing.
+
+    Args:
+        fleet: Its traces should cover a year. Each battery keeps its ratio of kW to kWh.
+        kwh: The sizes.
+        price_per_kwh: Of a battery, installed.
+        fixed_cost: Of each battery, whatever its size.
+        years: A battery's life.
+        interest: A year, such as 0.06 for 6%.
+        weeks_of_year: How many weeks, evenly spread, stand for the year.
+        seed: For the farms' own randomness.
+        processes: How many to use. The default is by cores.
+        out: A folder for sizes.csv and sizes.png. The default is to write neither.
+    """
+    given: list[Any] = list(kwh) if isinstance(kwh, Iterable) else [None]
+    if not all(isinstance(each, Real) for each in given):
+        raise UserError(f"kwh is {kwh!r}; expected a list of sizes, such as [25, 50, 100]")
+    purchase = sizes.Purchase(price_per_kwh, fixed_cost, years, interest)
+    cores = None if processes is None else _whole("processes", processes, 1)
+    options = StudyOptions(seed=_whole("seed", seed, 0), processes=cores)
+    weeks, folder = _whole("weeks_of_year", weeks_of_year, 1), None if out is None else _path("out", out)
+    sizing = sizes.compare_sizes(_fleet(fleet), list(map(float, given)), purchase, weeks, options)
+    if sizing.span_days < MOST_OF_A_YEAR_DAYS:
+        warnings.warn(coverage(sizing), stacklevel=2)
+    if folder:
+        with writing(folder):
+            folder.mkdir(parents=True, exist_ok=True)
+            write_sizes(sizing, fleet.currency, folder)
+    return pd.DataFrame(sizing.results)
 
 
 def _each(name: str, given: object, checked: Callable[[Any], T]) -> list[tuple[str, T]]:

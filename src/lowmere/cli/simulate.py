@@ -3,12 +3,14 @@
 import contextlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.cli.progress import shown_progress
+from lowmere.errors import UserError
+from lowmere.runtime.files import writing
 
 if TYPE_CHECKING:
     from lowmere.lab.cluster.simulation import SimulationResult
@@ -16,6 +18,7 @@ if TYPE_CHECKING:
     from lowmere.lab.fleet.folder import Fleet
     from lowmere.lab.run.folder import RunFolder
     from lowmere.lab.run.summary import Summary
+    from lowmere.lab.study.study import StudyOptions
 
 T = TypeVar("T")
 FleetFolder = Annotated[Path, typer.Argument(help="The fleet folder.")]
@@ -31,6 +34,10 @@ RuleOption = Annotated[str, typer.Option(help="The merge rule.")]
 SeedOption = Annotated[
     int, typer.Option(min=0, max=2**63 - 1, help="The seed for the farms' own randomness.")
 ]
+
+
+def _for_sizes(text: str, default: str | bool = False) -> Any:
+    return typer.Option(help=text, show_default=default, rich_help_panel="With --sizes")
 
 
 def simulate(
@@ -81,18 +88,65 @@ def study(
     processes: Annotated[
         int | None, typer.Option(min=1, show_default="by cores", help="How many processes run the farms.")
     ] = None,
+    sizes: Annotated[
+        str | None,
+        typer.Option(help="Compare these batteries, in kWh with commas, into sizes.csv and sizes.png."),
+    ] = None,
+    battery_price: Annotated[float | None, _for_sizes("What a kWh of battery costs, installed.")] = None,
+    fixed_cost: Annotated[float | None, _for_sizes("What each battery costs besides.", "0")] = None,
+    years: Annotated[float | None, _for_sizes("A battery's life.", "12")] = None,
+    interest: Annotated[float | None, _for_sizes("The interest a year.", "0.06")] = None,
+    weeks_of_year: Annotated[int | None, _for_sizes("How many weeks stand for the year.", "12")] = None,
     insist: Insist = False,
 ) -> None:
     """Run the same farm and merge code with no sockets or store, for long experiments."""
     from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
     from lowmere.lab.study.study import Study, StudyOptions
 
-    farms = reviewed_fleet(fleet, insist)
+    terms = {"price_per_kwh": battery_price, "fixed_cost": fixed_cost, "years": years, "interest": interest}
+    given = {name: figure for name, figure in terms.items() if figure is not None}
+    if sizes is None and (given or weeks_of_year is not None):
+        raise UserError("a battery's price, life, interest and weeks go with --sizes, such as --sizes 25,50")
+    farms, options = reviewed_fleet(fleet, insist), StudyOptions(rounds, rule, seed, check, processes)
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
-    experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
+    if sizes is not None:
+        _compare_sizes(farms, out, options, planned, sizes, given, weeks_of_year)
+        return
+    experiment = Study(farms, out, options, planned)
     summary = _run_with_progress(experiment.run, experiment.rounds, experiment.folder)
     skipped = [("Not applied", f"{each}, which needs `simulate`") for each in experiment.skipped_faults]
     _print([*_figures(summary, farms), *skipped, ("Run folder", str(out))])
+
+
+def _compare_sizes(
+    fleet: "Fleet",
+    out: Path,
+    options: "StudyOptions",
+    faults: "Faults",
+    sizes: str,
+    terms: dict[str, float],
+    weeks: int | None,
+) -> None:
+    from lowmere.lab.report.sizes import WEEKS, Purchase, compare_sizes
+    from lowmere.lab.report.sizes_output import table, write_sizes
+
+    try:
+        sizes_kwh = [float(each) for each in sizes.split(",")]
+    except ValueError:
+        raise UserError(f"--sizes is {sizes!r}; expected kWh with commas between, such as 25,50") from None
+    if "price_per_kwh" not in terms:
+        raise UserError("--sizes needs --battery-price, which is what a kWh of battery costs, installed")
+    if options.rounds:
+        raise UserError("--sizes studies whole weeks, so give --weeks-of-year in place of --rounds")
+    purchase, weeks = Purchase(**terms), WEEKS if weeks is None else weeks
+    with writing(out):
+        out.mkdir(parents=True, exist_ok=True)
+    with shown_progress("Study") as show:
+        sizing = compare_sizes(fleet, sizes_kwh, purchase, weeks, options, faults, show)
+    typer.echo(table(sizing, purchase, fleet.currency))
+    with writing(out):
+        write_sizes(sizing, fleet.currency, out)
+    typer.echo(f"The table and the plot are in {out}.")
 
 
 def print_page(out: Path) -> None:
