@@ -24,6 +24,7 @@ from lowmere.core.grid.tariff import RoundInputs, prices
 KEPT_DRAWS = 32 * DAY  # intervals: the longest month, with a change of the clocks
 # It aims this far under the month's peak. Or each small overshoot would be the next aim, and the peak creep.
 MARGIN = 0.01
+MORE_ROOM = 1.1  # times the import limit that the levels were chosen under, as after a boot: choose again
 FADES = 0.75, 0.93  # an interval: of the present surprise in demand and in solar, as in a neutral plan
 _LEVELS = np.linspace(0, 1, 12) ** 2  # of the way from the lowest to the highest: closer at the low end
 
@@ -55,6 +56,7 @@ class PeakPlanner:
         self.draws = RecentDraws()
         self.own_tariff: DemandTariff | None = None  # a simulated farm's, in place of the co-op's
         self._chosen_for: tuple[object, ...] = ()
+        self._room_kw = 0.0  # the mean import limit under which the levels were chosen
         self._levels_kw: dict[range, list[float]] = {}  # by month, and then by charge
 
     def tariff(self, outlook: RoundInputs | None) -> DemandTariff | None:
@@ -83,8 +85,9 @@ class PeakPlanner:
         if reading:
             coming_kw = forecast.from_reading(demand_kw, week.solar_kw, reading, *FADES)
         # A farm's first day of readings is taken up as it comes.
-        if (chosen_for := (now // DAY, week.known // 8, tariff, battery)) != self._chosen_for:
-            self._chosen_for, self._levels_kw = chosen_for, {}
+        chosen_for, room_kw = (now // DAY, week.known // 8, tariff, battery), inputs.import_limit_kw.mean()
+        if chosen_for != self._chosen_for or room_kw > MORE_ROOM * self._room_kw:
+            self._chosen_for, self._room_kw, self._levels_kw = chosen_for, float(room_kw), {}
         for month in tariff.months(day):
             if month not in self._levels_kw:
                 usual = _usual_inputs(inputs, outlook, now)
