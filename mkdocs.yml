@@ -29,7 +29,7 @@ nav:
   - Getting started: [tutorial.md, installing.md, deployment.md, glossary.md]
   - How-to guides:
       - Estimate the saving: [how-to/trial.md, how-to/research.md]
-      - Set up a co-op: [how-to/enrolment.md, how-to/rosters.md, how-to/rolling-out.md, how-to/tariffs.md, how-to/branches-and-export.md, how-to/timed-caps.md, how-to/openadr.md]
+      - Set up a co-op: [how-to/containers.md, how-to/sizing.md, how-to/enrolment.md, how-to/rosters.md, how-to/rolling-out.md, how-to/tariffs.md, how-to/branches-and-export.md, how-to/timed-caps.md, how-to/openadr.md]
       - Run it: [how-to/operating.md, how-to/python-client.md, how-to/page.md, how-to/monitoring.md, how-to/replicas.md, how-to/backup.md, how-to/updating-farms.md, how-to/proof.md]
       - runbook.md
       - Install equipment: [how-to/farm.md, how-to/drivers.md, how-to/home-assistant.md, how-to/farmer.md, how-to/feeder-meter.md]
