@@ -9,6 +9,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A light load that tells the truth](a-light-load.md)
 - 2027-01-10: [The first runs of datagrams at scale, and a load that does not collapse](a-load-that-does-not-collapse.md)
 - 2027-01-10: [A longer horizon, and the coming congestion price](a-longer-horizon.md)
+- 2027-01-10: [Branches nest, and only disjoint sections are summed](a-tree-of-limits.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
 - 2027-01-10: [Demand charges: a peak limit and a reserve, on the planner that we had](demand-charges.md)
@@ -18,6 +19,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Farms carry the replicas' shares of their pads](farms-carry-the-replicas-shares.md)
 - 2027-01-10: [History leaves the store](history-leaves-the-store.md)
 - 2027-01-10: [Keys apart from data, with one StatefulSet for each replica](keys-apart-from-data-in-containers.md)
+- 2027-01-10: [A branch with no sum is held by its farms, each to a limit from their declared peaks](holding-a-branch-with-no-sum.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
 - 2027-01-10: [A replica's work follows what changed](many-feeders.md)

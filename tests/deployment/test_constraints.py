@@ -102,8 +102,8 @@ def test_an_operator_changes_cuts_and_removes_them_and_unsafe_layouts_are_refuse
     with running_coop(tmp_path, feeders=(FEEDER,)) as coop:
         ids = [site.site_id for site in SITES]
         for arguments, words in (
-            (("feeders", "set-branch", "feeder", "mill", 450, *ids[:7]), "would have 7 farm(s)"),
-            (("feeders", "set-branch", "feeder", "yard", 450, *ids[10:18]), "2 farm(s) of feeder feeder"),
+            (("feeders", "set-branch", "feeder", "mill", 450, "--parent=mill"), "would lie inside itself"),
+            (("feeders", "set-branch", "feeder", "yard", 450, *ids[:3]), "give the inner one --parent"),
             (("feeders", "set-branch", "feeder", "mill", 399), "over its cap of 399 kW"),
             (("feeders", "set-branch", "feeder", "mill", 450, "nobody"), "has no farm nobody"),
             (("farms", "change", ids[0], "--share-kw=100"), "the shares on branch mill"),

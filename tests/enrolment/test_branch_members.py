@@ -30,7 +30,7 @@ async def sizes(scene):
     return {branch["branch_id"]: branch["sites"] for branch in listed["branches"]}
 
 
-async def test_a_branch_inside_another_is_refused_even_if_insisted_on(scene, farms):
+async def test_a_branch_of_anothers_farms_with_no_parent_is_refused_even_if_insisted_on(scene, farms):
     inner = {"branch_id": "tx", "cap_kw": 300, "site_ids": farms[:8]}
     status, answer = await scene.ask(f"{BRANCHES}?insist=true", inner)
     assert status == 409 and "8 of these sites are on another branch" in str(answer)
@@ -46,6 +46,42 @@ async def test_farms_that_are_moved_or_left_out_are_counted_in_the_answer_and_th
     await scene.must(BRANCHES, {"branch_id": "spur", "cap_kw": 500, "site_ids": farms})
     done = await scene.must(BRANCHES, {"branch_id": "spur", "cap_kw": 500, "site_ids": farms[8:]})
     assert "8 site(s) left branch spur" in done["message"]
+
+
+async def test_a_branch_inside_another_takes_no_farm_from_under_it_and_leaves_it_its_farms(scene, farms):
+    inner = {"branch_id": "tx", "cap_kw": 300}
+    done = await scene.must(
+        BRANCHES, inner | {"site_ids": farms[:3], "parent_id": "spur", "export_cap_kw": 50}
+    )
+    assert "inside branch spur" in done["message"] and "no sum of its own" in done["message"]
+    await scene.must(BRANCHES, {"branch_id": "spur", "cap_kw": 500, "site_ids": farms})
+    await scene.must(BRANCHES, inner | {"site_ids": farms[:2]})
+    listed = (await scene.must("GET feeders/feeder/constraints"))["branches"]
+    figures = [
+        (each["sites"], each["parent_id"], each["export_cap_kw"], each["is_summed"]) for each in listed
+    ]
+    assert figures == [(17, "", None, True), (2, "spur", 50, False)]
+    await scene.must(BRANCHES, {"branch_id": "pole", "cap_kw": 90, "site_ids": farms[:1], "parent_id": "tx"})
+    await scene.must("DELETE feeders/feeder/branches/tx")
+    assert await sizes(scene) == {"spur": 17, "pole": 1}
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ({"branch_id": "spur", "parent_id": "tx"}, "would lie inside itself: spur in tx in spur"),
+        ({"parent_id": "elsewhere"}, "must be on the same feeder"),
+        ({"parent_id": ""}, "on spur, whose cap would no longer hold them"),
+        ({"cap_kw": 99}, "the shares on branch tx"),
+    ],
+)
+async def test_a_wrong_change_to_a_tree_gets_one_error_and_changes_nothing(scene, farms, change, words):
+    inner = {"branch_id": "tx", "cap_kw": 500}
+    await scene.must(BRANCHES, inner | {"site_ids": farms[-3:], "parent_id": "spur"})
+    before = await scene.must("GET feeders/feeder/constraints")
+    status, answer = await scene.ask(BRANCHES, inner | change)
+    assert status == 409 and words in str(answer)
+    assert await scene.must("GET feeders/feeder/constraints") == before
 
 
 async def test_a_move_that_would_empty_a_branch_is_refused(scene, farms):

@@ -84,7 +84,7 @@ class Coop:
         return self
 
     def _summed(self, ids, each_kw):
-        if not self.feeder.branches:
+        if not self.feeder.tree.summed:
             return sum(each_kw)
         sections = dict(
             zip((site.site_id for site in self.feeder.installed_sites), self.feeder.sections, strict=True)

@@ -148,21 +148,19 @@ def test_a_plan_exports_now_to_keep_room_for_the_hours_when_the_export_cap_will_
 @pytest.mark.parametrize(
     ("feeder", "words"),
     [
-        (branched(rows=range(7)), "would have 7 farm(s)"),
-        (branched(4000.0, range(33)), "7 farm(s) of feeder f would be on no branch"),
         (branched(1999.0), "would be 2000 kW, over its cap of 1999 kW"),
         (changed([3], branch_id="b"), "03 would be on branch b, but feeder f has no such branch"),
-        (replace(FEEDER, branches=tuple(Branch(str(n), 1.0) for n in range(17))), "expected at most 16"),
         (changed([0], replace(FEEDER, export_cap_kw=399.0), curtails=False), "may export 400 kW"),
     ],
 )
-def test_a_layout_that_exposes_farms_or_cannot_be_held_is_refused(feeder, words):
+def test_a_layout_that_cannot_be_held_is_refused(feeder, words):
     assert words in layout_problem(feeder)
 
 
-@pytest.mark.parametrize("farms", [0, 8, 32, 40])
-def test_groups_of_none_or_at_least_eight_are_accepted(farms):
-    assert layout_problem(branched(4000.0, range(farms))) is None
+@pytest.mark.parametrize("farms", [0, 7, 8, 32, 33, 40])
+def test_a_branch_of_any_size_is_accepted_and_no_total_covers_under_eight_farms(farms):
+    assert layout_problem(feeder := branched(4000.0, range(farms))) is None
+    assert np.unique_counts(feeder.sections).counts.min() >= 8
 
 
 def test_a_roomy_branchs_terms_count_the_allowance_that_it_was_given():

@@ -16,11 +16,16 @@ from tests.protocol.world import FIRST, World
 
 
 def with_sections(*counts):
-    """So many farms are on no branch, and on each of two."""
+    """So many installed farms are on no branch, and on each of two. A group of under eight lists more."""
     world = RelayedWorld(sum(counts))
     names = np.repeat(["", "east", "west"], counts).tolist()
     sites = tuple(
         replace(site, branch_id=name) for site, name in zip(world.sites.values(), names, strict=True)
+    )
+    small = [name for name, count in zip(["", "east", "west"], counts, strict=True) if 0 < count < 8]
+    later = replace(sites[0], share_kw=0.0, import_kw=1.0, installed=False)
+    sites += tuple(
+        replace(later, site_id=f"later-{name}{n}", branch_id=name) for name in small for n in range(7)
     )
     feeder = replace(world.terms.feeder, sites=sites, branches=(Branch("east", 600.0), Branch("west", 600.0)))
     world.terms = RoundConfig.of(world.terms.settings, feeder)

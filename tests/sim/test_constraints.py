@@ -336,7 +336,7 @@ def test_a_fleet_folder_keeps_branches_their_cuts_and_the_export_cap(tmp_path):
         ("branches.csv", "mill", "yard", r"sites.csv, row 2, column branch_id: 'mill' is not a branch"),
         ("branches.csv", "500", "400", "the shares on branch mill .* over its cap of 400 kW"),
         ("branches.csv", "500.0", "much", "branches.csv, row 2, column cap_kw"),
-        ("sites.csv", ",mill,", ",,", r"branch mill .* would have 7 farm\(s\)"),
+        ("branches.csv", ",0,,", ",0,mill,", "row 2, column parent_id: .* would lie inside itself"),
     ],
 )
 def test_a_wrong_layout_in_the_files_is_refused(tmp_path, file, old, new, words):

@@ -50,10 +50,16 @@ def set_branch(
     branch: BranchId,
     cap_kw: CapKw,
     sites: Annotated[
-        list[str] | None, typer.Argument(help="All of its sites. If left out, they stay as they are.")
+        list[str] | None, typer.Argument(help="All sites directly on it. If left out, they stay as they are.")
     ] = None,
     firm_cap_kw: Annotated[
         float | None, typer.Option(help="The lowest temporary cap that the branch will ever have.")
+    ] = None,
+    parent: Annotated[
+        str | None, typer.Option(help='The branch that it lies inside, or "" for none.')
+    ] = None,
+    export_cap_kw: Annotated[
+        float | None, typer.Option(help="The most that it may export. inf lifts that.")
     ] = None,
     move: Annotated[
         bool,
@@ -64,14 +70,22 @@ def set_branch(
     """Give some of a feeder's farms a cap of their own, such as a transformer's, or change that."""
     api.say(
         api.client.feeders.set_branch(
-            feeder, branch, cap_kw, sites, firm_cap_kw=firm_cap_kw, move=move, insist=insist
+            feeder,
+            branch,
+            cap_kw,
+            sites,
+            firm_cap_kw=firm_cap_kw,
+            parent=parent,
+            export_cap_kw=export_cap_kw,
+            move=move,
+            insist=insist,
         )
     )
 
 
 @feeders.command()
 def remove_branch(api: ApiClient, feeder: FeederId, branch: BranchId) -> None:
-    """Stop holding a branch's cap. Its farms stay on the feeder."""
+    """Stop holding a branch's cap. Its farms and branches pass to its parent."""
     api.say(api.client.feeders.remove_branch(feeder, branch))
 
 
@@ -95,11 +109,17 @@ def set_export_cap(
 def show_constraints(api: ApiClient, feeder: FeederId) -> None:
     """Show a feeder's branches and its export cap. `lowmere status` says which of them binds."""
     found = as_json(api.client.feeders.show_constraints(feeder))
-    line = "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)"
+    lines = [
+        "branch {branch_id}: {cap_kw:g} kW, firm cap {firm_cap_kw:g} kW, {sites} site(s)".format_map(each)
+        + f", inside {each['parent_id']}" * bool(each["parent_id"])
+        + ("" if each["export_cap_kw"] is None else f", export cap {each['export_cap_kw']:g} kW")
+        + ", held with no sum" * (not each["is_summed"])
+        for each in found["branches"]
+    ]
     export = "{export_cap_kw:g} kW; with no signal, farms may export {export_share:.0%} of their export_kw"
     export += ", dealt to the branches first" * bool(found["branches"])
     export = "none" if found["export_cap_kw"] is None else export.format_map(found)
-    api.show(found, "\n".join([*map(line.format_map, found["branches"]), f"export cap: {export}"]))
+    api.show(found, "\n".join([*lines, f"export cap: {export}"]))
 
 
 @feeders.command()

@@ -1,5 +1,6 @@
 """The client's calls for feeders and their branches."""
 
+import math
 from collections.abc import Sequence
 
 from lowmere.core.grid.site import Guard
@@ -29,16 +30,24 @@ class Feeders(Calls):
         sites: Sequence[str] | None = None,
         *,
         firm_cap_kw: float | None = None,
+        parent: str | None = None,
+        export_cap_kw: float | None = None,
         move: bool = False,
         insist: bool = False,
     ) -> str:
-        """Gives some of a feeder's farms a cap of their own. With `move`, they may leave other branches."""
+        """Gives some of a feeder's farms a cap of their own. With `move`, they may leave other branches.
+
+        What is None stays as it is. An empty `parent` is the feeder, and an infinite `export_cap_kw` is none.
+        """
         body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
         body |= {"move": True} if move else {}
+        body |= {} if parent is None else {"parent_id": parent}
+        if export_cap_kw is not None:
+            body["export_cap_kw"] = None if export_cap_kw == math.inf else export_cap_kw
         return self._api.change("POST", f"{feeder_path(feeder)}/branches", body, insist)
 
     def remove_branch(self, feeder: str, branch: str) -> str:
-        """Stops holding a branch's cap. Its farms stay on the feeder."""
+        """Stops holding a branch's cap. Its farms and branches pass to its parent."""
         return self._api.change("DELETE", f"{feeder_path(feeder)}/branches/{segment(branch)}")
 
     def set_export_cap(self, feeder: str, kw: float | None, *, insist: bool = False) -> str:

@@ -1,6 +1,7 @@
 """The public figures of farms and feeders: batteries, connections, shares and caps."""
 
 from functools import cached_property
+from itertools import compress
 from typing import Annotated, ClassVar, Literal
 
 import msgspec
@@ -21,7 +22,6 @@ SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
 RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
-MAX_BRANCHES = 16  # on one feeder: each adds 2 KB to every outcome
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
 MAIN_TARIFF = "main"  # the tariff_id of a site that names none
 ONE_METER_NOTE = "one meter frees most of the guard, but the live sum steers and keeps its other reserves"
@@ -170,30 +170,35 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
 
     @property
     def has_two_meters(self) -> bool:
-        """Whether it is meant to be steered by its meters, and not by the live sum, which branches need."""
-        return self.metered and self.meters >= 2 and not self.branches
+        """Whether it is meant to be steered by its meters. A summed branch needs the live sum of draws."""
+        return self.metered and self.meters >= 2 and not self.tree.summed
 
     @property
     def smallest_cap_kw(self) -> float:
-        """The lowest of its own nominal cap and its branches'."""
-        return min([self.cap_kw, *(branch.cap_kw for branch in self.branches)])
+        """The lowest of its own nominal cap and its summed branches'."""
+        return min([self.cap_kw, *(branch.cap_kw for branch in self.summed_branches)])
 
     @property
     def section_count(self) -> int:
-        """How many totals its secure sums have: one for the sites on no branch, and one for each branch."""
-        return 1 + len(self.branches)
+        """How many totals its secure sums have: the head's, and each summed branch's. Any may be empty."""
+        return 1 + len(self.tree.summed)
 
     @cached_property
     def sections(self) -> tuple[int, ...]:
         """By installed site, the number of the total that it is in."""
-        numbers = {branch.branch_id: number for number, branch in enumerate(self.branches, 1)}
-        return tuple(numbers.get(site.branch_id, 0) for site in self.installed_sites)
+        return tuple(compress(self.tree.sections, (site.installed for site in self.sites)))
+
+    @cached_property
+    def summed_branches(self) -> tuple[Branch, ...]:
+        """The branches that have sums, in the order of their sections. Parents come first."""
+        by_id = {branch.branch_id: branch for branch in self.branches}
+        return tuple(by_id[branch_id] for branch_id in self.tree.summed)
 
     @cached_property
     def tree(self) -> Tree:
         """How its branches lie inside each other, and which have sums."""
         parents = {branch.branch_id: branch.parent_id for branch in self.branches}
-        return Tree(parents, (site.branch_id for site in self.sites))
+        return Tree(parents, [site.branch_id if site.branch_id in parents else HEAD for site in self.sites])
 
     def sites_under(self, branch_id: str) -> tuple[Site, ...]:
         """The sites that a branch's caps cover, with those of the branches inside it."""
@@ -221,6 +226,15 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
             branches=(),
             export_cap_kw=None,
         )
+
+    def summed_on(self, branch: Branch) -> "Feeder":
+        """`on_branch`, as the sections below it show it. Its other farms count as if not installed."""
+        whole, below = self.on_branch(branch), self.tree.sections_below(branch.branch_id)
+        seen = {site.site_id for site, at in zip(self.sites, self.tree.sections, strict=True) if at in below}
+        loose_kw = sum(site.connection_kw[0] for site in whole.installed_sites if site.site_id not in seen)
+        sites = (s if s.site_id in seen else msgspec.structs.replace(s, installed=False) for s in whole.sites)
+        peak_kw = whole.uninstalled_kw + loose_kw
+        return msgspec.structs.replace(whole, sites=tuple(sites), uninstalled_peak_kw=peak_kw)
 
     @property
     def lowest_cap_kw(self) -> float:

@@ -1,6 +1,6 @@
 """A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
 from itertools import chain, repeat
 from typing import NamedTuple
@@ -36,7 +36,27 @@ class SiteLimit(NamedTuple):
     parts: tuple[tuple[str, float], ...]  # by farm. A site's own limit has one part, of 1.
     direction: Direction
     spans: tuple[CapSpan, ...]
-    branch_id: str = ""  # whose cap they share; empty for a site's own limit
+    branch_id: str = ""  # whose caps they are; empty for a site's own
+    unlimited_kw: float = 0.0  # that comes off each cap first, for the sites that can't hold a part
+
+
+class ChargeLimit(NamedTuple):
+    """The import cap of a branch that has no sum, as the highest draw that each farm's charging may cause.
+
+    `limits/branch_parts.py` works it out.
+    """
+
+    branch_id: str
+    summed_id: str  # of the nearest branch above it that has a sum; empty for the feeder
+    room_kw: float  # that its usual cap leaves beyond all its farms' bounds; negative if they don't fit
+    spans: tuple[CapSpan, ...]  # the same under its temporary caps
+    farms: tuple[tuple[str, float, float], ...]  # each one's id, bound in kW, and part of any room
+
+    def by_farm_kw(self, first: int, count: int) -> Iterator[tuple[str, Floats]]:
+        """Each farm's limit in `count` intervals from `first`. Under 0, it may not charge at all."""
+        room_kw = lowest_kw(self.spans, first, count).clip(max=self.room_kw)
+        for site_id, bound_kw, part in self.farms:
+            yield site_id, bound_kw + np.minimum(room_kw, part * room_kw)
 
 
 class TariffPrices(msgspec.Struct, frozen=True):
@@ -69,12 +89,14 @@ class RoundInputs(msgspec.Struct, frozen=True):
     branch_caps: tuple[tuple[str, WholeSpan], ...] = ()  # temporary ones, each with its branch's id
     export_cap_kw: float | msgspec.UnsetType = msgspec.UNSET
     later_ends: tuple[int, ...] = ()  # of `later_caps`; one that is missing lasts for good
-    branches: tuple[tuple[str, float], ...] = ()  # each one's id and usual cap
+    branches: tuple[tuple[str, float], ...] = ()  # each one's id and usual cap; for farms, the summed
     export_caps: tuple[CapSpan, ...] | msgspec.UnsetType = msgspec.UNSET  # temporary ones, of the feeder
     site_limits: tuple[SiteLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets only its own.
     # By step from `now`, the temporary caps on import of each branch, or "", where any is within an interval.
     stepped_caps: tuple[tuple[str, bytes], ...] | msgspec.UnsetType = msgspec.UNSET
     demand: DemandTariff | msgspec.UnsetType = msgspec.UNSET  # the tariff's demand charges
+    charge_limits: tuple[ChargeLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets its own.
+    parents: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET  # of `branches` inside others
 
     @property
     def export_limit_kw(self) -> float:
@@ -90,30 +112,59 @@ class RoundInputs(msgspec.Struct, frozen=True):
         if direction == "import":
             steps_kw = unpack(dict(self.stepped_caps or ()).get(branch_id, b""))
         else:
-            steps_kw = unpack(packed_steps(self.export_caps or (), self.now))
+            steps_kw = unpack(packed_steps(self.export_spans(branch_id), self.now))
         return dict(enumerate(steps_kw.clip(max=usual_kw).tolist(), CAP_STEPS * self.now))
 
-    def export_caps_kw(self, usual_kw: float) -> Floats:
-        """By slot, the export cap in the day from now."""
-        return np.roll(lowest_kw(self.export_caps or (), self.now, DAY).clip(max=usual_kw), self.now)
+    def export_caps_kw(self, usual_kw: float, branch_id: str = "") -> Floats:
+        """By slot, the feeder's or a branch's export cap in the day from now."""
+        return np.roll(lowest_kw(self.export_spans(branch_id), self.now, DAY).clip(max=usual_kw), self.now)
+
+    def export_spans(self, branch_id: str) -> Iterable[CapSpan]:
+        """The feeder's or a branch's temporary caps on export."""
+        own = (span for each in self.site_limits or () if each.branch_id == branch_id for span in each.spans)
+        return own if branch_id else self.export_caps or ()
 
     def site_spans(self, site_id: str, direction: Direction) -> Iterator[CapSpan]:
         """The limits that this farm holds by itself."""
         for limit in (each for each in self.site_limits or () if each.direction == direction):
-            if part := dict(limit.parts).get(site_id):
-                yield from ((start, end, part * kw) for start, end, kw in limit.spans)
+            if (part := dict(limit.parts).get(site_id)) is not None:
+                yield from (
+                    (start, end, part * max(kw - limit.unlimited_kw, 0.0)) for start, end, kw in limit.spans
+                )
 
     def site_limit_kw(self, site_id: str, direction: Direction, first: int, count: int) -> Floats:
         """A site's own limit in each of `count` intervals from `first`; infinity where it has none."""
         return lowest_kw(self.site_spans(site_id, direction), first, count)
 
-    def limits_by_farm(self) -> dict[str, tuple[SiteLimit, ...]]:
-        """Each farm's own parts of the `site_limits`."""
-        found: dict[str, tuple[SiteLimit, ...]] = {}
-        for limit in self.site_limits or ():
-            for site_id, part in limit.parts:
-                found[site_id] = (*found.get(site_id, ()), limit._replace(parts=((site_id, part),)))
+    def charge_limits_kw(self, first: int, count: int) -> dict[str, Floats]:
+        """By farm that has any, the lowest of its `charge_limits` in `count` intervals from `first`."""
+        found: dict[str, Floats] = {}
+        for site_id, kw in (
+            own for each in self.charge_limits or () for own in each.by_farm_kw(first, count)
+        ):
+            found[site_id] = np.minimum(kw, found.get(site_id, kw))
         return found
+
+    def limits_by_farm(self) -> dict[str, dict[str, tuple[SiteLimit | ChargeLimit, ...]]]:
+        """Each farm's own parts of the `site_limits` and the `charge_limits`, under those names."""
+        found: dict[str, dict[str, tuple[SiteLimit | ChargeLimit, ...]]] = {}
+
+        def add(site_id: str, name: str, own: SiteLimit | ChargeLimit) -> None:
+            fields = found.setdefault(site_id, {})
+            fields[name] = (*fields.get(name, ()), own)
+
+        for limit in self.site_limits or ():
+            for part in limit.parts:
+                add(part[0], "site_limits", limit._replace(parts=(part,)))
+        for each in self.charge_limits or ():
+            for farm in each.farms:
+                add(farm[0], "charge_limits", each._replace(farms=(farm,)))
+        return found
+
+    def with_limits(self, own: Mapping[str, object]) -> "RoundInputs":
+        """These inputs with one farm's `limits_by_farm`, and no other's."""
+        none = dict.fromkeys(("site_limits", "charge_limits"), msgspec.UNSET)
+        return msgspec.structs.replace(self, **{**none, **own})
 
     def on_branch(self, branch_id: str, nominal_cap_kw: float) -> "RoundInputs":
         """The caps of one of the feeder's branches, with no prices."""
@@ -155,8 +206,9 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
     def for_farm(self, site_id: str) -> "RoundInputs":
         """The owner's inputs, as this farm gets them."""
-        limits = self.limits_by_farm().get(site_id, msgspec.UNSET)
-        own = msgspec.structs.replace(self, other_tariffs=(), site_limits=limits)
+        own = msgspec.structs.replace(
+            self.with_limits(self.limits_by_farm().get(site_id, {})), other_tariffs=()
+        )
         for site_ids, tariff in self.other_tariffs:
             if site_id in site_ids:
                 return own.priced_by(tariff)

@@ -1,15 +1,15 @@
 """A feeder's tree of branches, and the disjoint sections in which its farms are summed (P5).
 
 Going up from the leaves, a branch's farms that are in no section yet form one if they are enough. Otherwise
-they pass to its parent. The head's last few take in the smallest section, which becomes the head's. So every
-total, and every difference of totals, covers whole sections.
+they pass to its parent. The head's last few borrow what they lack from the largest sections, or if those
+can't spare that, take in the smallest. So every total, and every difference of totals, covers whole sections.
 
 A branch with a section wholly below it is *summed*. Any other is held with no sum. Sections follow the wiring
 and the roster alone, and never a cap or who is present, since each farm that moves shows a step.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 
 HEAD = ""  # in place of a branch's id: the feeder itself
 LEAST_SECTION = 8  # farms, as in any secure sum
@@ -27,25 +27,21 @@ def path_of(parents: Mapping[str, str], branch_id: str) -> tuple[str, ...]:
 class Tree:
     """The branches' paths to the head, and which of them are summed."""
 
-    def __init__(self, parents: Mapping[str, str], places: Iterable[str]) -> None:
+    def __init__(self, parents: Mapping[str, str], places: Sequence[str]) -> None:
         """`parents` is by branch, and `places` has each site's innermost branch."""
-        self._parents, self._sizes = parents, Counter(places)
-        self._paths = {name: path_of(parents, name) for name in (HEAD, *parents, *self._sizes)}
+        self._parents, self._places = parents, places
+        self._paths = {name: path_of(parents, name) for name in (HEAD, *parents)}
         self._downwards = sorted(self._paths, key=lambda name: (len(self._paths[name]), name))
         least = LEAST_SECTION
         while len(summed := self._above(homes := self._homes(least))) > MAX_SUMMED:
-            least += max(least // 8, 1)
+            least += least // LEAST_SECTION
         self.summed = tuple(name for name in self._downwards if name in summed)  # parents first
         self._numbers = {name: number for number, name in enumerate((HEAD, *self.summed))}
-        self._sections = {name: self._numbers[home] for name, home in homes.items()}
+        self.sections = tuple(map(self._numbers.__getitem__, homes))  # by site: 0, or as in `summed` from 1
 
     def path(self, branch_id: str) -> tuple[str, ...]:
         """As `path_of`. A site is under the caps of all of its branch's path."""
         return self._paths.get(branch_id, ())
-
-    def section_of(self, branch_id: str) -> int:
-        """The section of the sites that are directly on a branch: 0 for the head's, or as in `summed`."""
-        return self._sections[branch_id]
 
     def sections_below(self, branch_id: str) -> list[int]:
         """The sections whose farms are all under a branch, or under the head."""
@@ -55,20 +51,28 @@ class Tree:
         """The first summed branch on a path, or else the head."""
         return next((name for name in self.path(branch_id) if name in self._numbers), HEAD)
 
-    def _homes(self, least: int) -> dict[str, str]:
-        """For each branch, the one in whose section its own sites are."""
-        pools, sections = self._sizes.copy(), {}
+    def _homes(self, least: int) -> list[str]:
+        """By site, the branch in whose section it is."""
+        pools, sizes = Counter(self._places), {}
         for name in reversed(self._downwards[1:]):
             if pools[name] >= least:
-                sections[name] = pools[name]
+                sizes[name] = pools[name]
             else:
                 pools[self._parents.get(name, HEAD)] += pools[name]
-        if sections and 0 < pools[HEAD] < LEAST_SECTION:
-            del sections[min(sections, key=lambda name: (sections[name], name))]
-        return {
-            name: next((each for each in path if each in sections), HEAD)
-            for name, path in self._paths.items()
-        }
+        home_of = {name: next(filter(sizes.get, path), HEAD) for name, path in self._paths.items()}
+        homes, lent = [home_of[place] for place in self._places], _lent(sizes, pools[HEAD])
+        for row, home in enumerate(homes):
+            if lent[home]:
+                homes[row], lent[home] = HEAD, lent[home] - 1
+        return homes
 
-    def _above(self, homes: Mapping[str, str]) -> set[str]:
-        return {name for home in set(homes.values()) for name in self._paths[home]}
+    def _above(self, homes: Sequence[str]) -> set[str]:
+        return {name for home in set(homes) for name in self._paths[home]}
+
+
+def _lent(sizes: Mapping[str, int], at_head: int) -> Counter[str]:
+    """By section, how many of its farms are summed with those that are left at the head."""
+    lent, lacking = Counter[str](), LEAST_SECTION - at_head if sizes and at_head else 0
+    for name in (names := sorted(sizes, key=sizes.__getitem__, reverse=True)):
+        lent[name] = max(min(lacking - lent.total(), sizes[name] - LEAST_SECTION), 0)
+    return lent if lent.total() >= lacking else Counter({names[-1]: sizes[names[-1]]})

@@ -3,7 +3,7 @@
 The check finds two limits that fit under the cap. A farm may use the fallback allowance with no signal, so
 that must fit the week's worst day. Awards are released only by the live loop, so they must fit its mean day.
 
-The feeder and each of its branches are checked by the same code, each on its own farms' total.
+The feeder and each summed branch are checked by the same code, each on the total of the sections below it.
 `constraint.py` has the arithmetic, and docs/concepts/cap-check.md explains it. Arrays are by slot.
 """
 
@@ -23,6 +23,7 @@ from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, absorbs_for, at_step, with_price
+from lowmere.core.limits.branch_parts import once_heard
 from lowmere.core.limits.constraint import ConstraintCheck, import_cap
 from lowmere.core.limits.discharge import required_discharge, standing_sum
 from lowmere.core.limits.envelope import (
@@ -32,6 +33,7 @@ from lowmere.core.limits.envelope import (
     fallback_life,
     share_scale,
     site_tags,
+    within,
 )
 from lowmere.core.limits.export import (
     export_alarms,
@@ -104,6 +106,8 @@ class _Part(NamedTuple):
     unsummed: Unsummed
     check: ConstraintCheck
     last_sum: LastSum | None  # before this round
+    totals: int  # how many sections are in its sum. Each has its own noise.
+    parent: int  # the place of the part above it, which comes earlier
 
 
 class _Sale(NamedTuple):
@@ -124,7 +128,7 @@ def check_round(
 ) -> CheckDecision:
     """The check, given the `checked` farms' `gaps` and their sums by section, or None if there are none."""
     has_grown, state = state.lacks_batteries_of(feeder), state.listing(feeder, set(checked))
-    farms = farm_bounds(feeder, state)
+    state, farms = once_heard(state, feeder, outlook, set(checked)), farm_bounds(feeder, state)
     inside, gaps = np.isin(farms.site_ids, checked), gaps or {}
     sums = usable_sums(feeder, farms, inside, outlook, summed_kw, noise_kw, gaps)
     doubt = sums.doubt
@@ -134,10 +138,11 @@ def check_round(
     parts = _parts(feeder, state, outlook, farms, inside, sums, gaps, sections)
     fallbacks = [parts[0].check.fallback(has_grown)]
     allowance = fallbacks[0][0]
-    fallbacks += [part.check.fallback(has_grown, at_most=allowance) for part in parts[1:]]
+    for part in parts[1:]:
+        fallbacks.append(part.check.fallback(has_grown, at_most=fallbacks[part.parent][0]))
     allowances = [own for own, _, _ in fallbacks]
     sales = _sales(parts, allowances) if inside.any() else [None] * len(parts)
-    ids = [branch.branch_id for branch in feeder.branches]
+    ids = list(feeder.tree.summed)
     usual_prices = state.usual_price, *(state.branches_usual_price.get(each, b"") for each in ids)
     whole, *others = (
         _settled(part, allowed, slope, terms, sale, usual_price, noise_kw, doubt)
@@ -147,10 +152,10 @@ def check_round(
     )
     branches = dict(zip(ids, others, strict=True))
     results = {each: own.result for each, own in branches.items()}
-    limit = SafetyLimits(
-        **asdict(whole.limit),
-        branches=tuple((each, own.limit) for each, own in branches.items()),
-    )
+    limits = [whole.limit]
+    for part, own in zip(parts[1:], others, strict=True):  # A farm may know of no branch but its own.
+        limits.append(within(own.limit, limits[part.parent]) if part.parent else own.limit)
+    limit = SafetyLimits(**asdict(whole.limit), branches=tuple(zip(ids, limits[1:], strict=True)))
     if inside.any():
         limit = replace(
             limit, left_out=site_tags(compress(farms.site_ids, ~inside & (farms.battery_kwh > 0)))
@@ -221,22 +226,28 @@ def _parts(
     held, lacking = state.held_allowance(), Lacking.of(farms.site_ids, inside, gaps, state, outlook.now)
 
     def part(
-        own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, *numbers: int
+        own: Feeder, caps: RoundInputs, bounds: FarmBounds, meters: int, name: str, parent: int
     ) -> _Part:
+        numbers = feeder.tree.sections_below(name)
         members, last_sum = np.isin(sections.numbers, numbers), state.last_sums.get(name)
-        read, is_in = Summed(**LAYOUT.unpack(sums.read_kw[list(numbers)].sum(0))), inside[members]
-        summed = read.with_unmeasured(sums.unmeasured_kw[list(numbers)].sum(0))
+        read, is_in = Summed(**LAYOUT.unpack(sums.read_kw[numbers].sum(0))), inside[members]
+        summed = read.with_unmeasured(sums.unmeasured_kw[numbers].sum(0))
         limit, overstated_kw = import_cap(own, caps, meters), sections.overstated_kw(members, bounds)
         unsummed = unsummed_load(bounds, lacking.among(members), summed, last_sum, limit.cap_kw)
         if not inside.any():  # No version can be published, and the live loop keeps room for that one farm.
             unsummed = unsummed._replace(heard_kw=unsummed.declared_kw)
         check = ConstraintCheck(limit, own, bounds, is_in, summed, held, unsummed, overstated_kw)
-        return _Part(own, caps, bounds, is_in, read, summed, unsummed, check, last_sum)
+        totals = len(set(sections.numbers[members & inside]))
+        return _Part(own, caps, bounds, is_in, read, summed, unsummed, check, last_sum, totals, parent)
 
-    parts = [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", *range(feeder.section_count))]
-    for section, branch in enumerate(feeder.branches, 1):
+    parts, names = (
+        [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", 0)],
+        ["", *feeder.tree.summed],
+    )
+    for branch in feeder.summed_branches:
         caps, bounds = outlook.on_branch(branch.branch_id, branch.cap_kw), farm_bounds(feeder, state, branch)
-        parts.append(part(feeder.on_branch(branch), caps, bounds, branch.meters, branch.branch_id, section))
+        place = branch.branch_id, names.index(branch.parent_id)
+        parts.append(part(feeder.summed_on(branch), caps, bounds, branch.meters, *place))
     return parts
 
 
@@ -246,7 +257,7 @@ def _worst_days(part: _Part, name: str, state: CheckState, noise_kw: float) -> W
     if not (part.inside.any() and part.unsummed.has_readings):
         return known
     farms, days_kw = part.farms, (part.read.days_kw, part.summed.days_kw)
-    noise_kw *= math.sqrt(len(set(compress(part.feeder.sections, part.inside))))
+    noise_kw *= math.sqrt(part.totals)
     by_farm_kw = farms.highest_kw, farms.import_kw
     return after_sum(
         known, NewSum(part.outlook.now, farms.site_ids, part.inside, *days_kw, noise_kw, *by_farm_kw)
@@ -254,23 +265,22 @@ def _worst_days(part: _Part, name: str, state: CheckState, noise_kw: float) -> W
 
 
 def _sales(parts: Sequence[_Part], allowances: Sequence[Floats]) -> Sequence[_Sale | None]:
-    """Each part's sale. A branch pays at least its own price, so the feeder sells what that leaves to others.
+    """Each part's sale. A branch pays at least its own price, so its parent sells what that leaves to others.
 
-    Between two steps of the feeder's, a branch's step is the same mix of its own at each. So its draw is the
-    same mix of the two that the feeder was checked for.
+    Between two steps of its parent's, a branch's step is the same mix of its own at each. So its draw is the
+    same mix of the two that its parent was checked for.
     """
-    (whole, *branches), now, ladder = parts, parts[0].outlook.now, np.arange(NO_SALE + 1)
-    bid_kw, paid = whole.summed.bid_kw.copy(), []
-    for part, allowance in zip(branches, allowances[1:], strict=True):
-        own_kw = part.summed.bid_kw
-        paid.append(np.maximum(ladder[:, None], part.check.sale(allowance, now, own_kw)[0]))
-        rows_kw = np.vstack([own_kw, part.summed.load_kw[slots_from(now)[:BID_SPAN]]])
-        bid_kw += np.array([at_step(rows_kw, step) for step in paid[-1][:NO_SALE]]) - own_kw
-    sales = [_Sale(*whole.check.sale(allowances[0], now, bid_kw))]
-    for part, allowance, steps in zip(branches, allowances[1:], paid, strict=True):
-        sales.append(
-            _Sale(*part.check.sale(allowance, now, part.summed.bid_kw, at_step(steps, sales[0].step)))
-        )
+    now, ladder, paid = parts[0].outlook.now, np.arange(NO_SALE + 1), {}
+    bids_kw = [part.summed.bid_kw.copy() for part in parts]  # with the branches inside it at their prices
+    for place, part in reversed(list(enumerate(parts))[1:]):
+        paid[place] = np.maximum(ladder[:, None], part.check.sale(allowances[place], now, bids_kw[place])[0])
+        rows_kw = np.vstack([bids_kw[place], part.summed.load_kw[slots_from(now)[:BID_SPAN]]])
+        paid_kw = np.array([at_step(rows_kw, step) for step in paid[place][:NO_SALE]])
+        bids_kw[part.parent] += paid_kw - part.summed.bid_kw
+    sales: list[_Sale] = []
+    for place, part in enumerate(parts):
+        step = at_step(paid[place], sales[part.parent].step) if place else None
+        sales.append(_Sale(*part.check.sale(allowances[place], now, bids_kw[place], step)))
     return sales
 
 
@@ -293,11 +303,10 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum = part
+    feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum, totals, _ = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # No reserve asks for discharge.
-    totals = len(set(compress(feeder.sections, inside)))  # Each has its own noise.
     load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
     read_kw = load_kw if unsummed.has_readings else None
     last_sum = standing_sum(last_sum, outlook, read_kw, unsummed, len(inside))

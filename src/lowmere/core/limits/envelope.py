@@ -12,7 +12,7 @@ of the weather, so it leaves room for the feeder's load to have grown as its own
 import zlib
 from collections.abc import Iterable
 from functools import lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -22,6 +22,7 @@ from lowmere.core.grid.arrays import Bools, Floats, pack, slots_from, unpack, un
 from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import DAY, Site
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
+from lowmere.core.grid.tree import path_of
 from lowmere.core.limits.bids import ABSORBS, NO_SALE, Bids
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DISCHARGE_LIFE, FALLBACK_LIFE
 
@@ -58,7 +59,7 @@ class CapLimits(msgspec.Struct, frozen=True):
 class SafetyLimits(CapLimits, frozen=True):
     """What every outcome carries, even a refusal: the feeder's limits, and those of its other constraints."""
 
-    branches: tuple[tuple[str, CapLimits], ...] = ()  # each branch's own, with its id
+    branches: tuple[tuple[str, CapLimits], ...] = ()  # each summed branch's, with its id
     export_share: float | None = None  # of its export connection, with no lease; None with no export cap
     export_room: bytes = b""  # how many times its usual export a farm can expect to give; only for plans
     branch_export_shares: tuple[tuple[str, float], ...] = ()  # in place of `export_share`, by branch
@@ -75,6 +76,7 @@ class SafetyLimits(CapLimits, frozen=True):
         return replace(self, fallback_allowance=ALL_CLOSED, headroom=ALL_CLOSED, cleared=b"")
 
 
+Limits = TypeVar("Limits", bound=CapLimits)
 NO_OUTCOME = SafetyLimits(0, 0.0, 0.0, pack(np.ones(DAY)))  # for a farm that holds none
 
 
@@ -221,43 +223,69 @@ def without_deep_cuts(limits: SafetyLimits, heard: RoundInputs) -> SafetyLimits:
     )
 
 
+def summed_path(limits: SafetyLimits, branch_id: str, heard: RoundInputs | None) -> tuple[str, ...]:
+    """The branches whose limits bind a farm on this one, from the innermost.
+
+    One with no sum is left out only if the farm has heard a limit on its charging that is as new as these.
+    """
+    if not heard:
+        return path_of({}, branch_id)
+    if branch_id not in dict(limits.branches) and heard.now >= limits.issued:
+        above = (each.summed_id for each in heard.charge_limits or () if each.branch_id == branch_id)
+        branch_id = next(above, branch_id)
+    return path_of(dict(heard.parents or ()), branch_id)
+
+
 @lru_cache(maxsize=64)
 def binding_limits(
     limits: SafetyLimits, branch_id: str, *heard: RoundInputs, now: int = 0
 ) -> tuple[SafetyLimits, Bools]:
-    """The tightest of the feeder's limits and those of a farm's branch, and their `unchecked_cuts`.
+    """The tightest of the feeder's limits and those of the branches above a farm, and their `unchecked_cuts`.
 
-    Both are under the caps that it has `heard` of, as of interval `now`.
-    A branch that the round did not check allows no charging.
+    All are under the caps that it has `heard` of, as of interval `now`. A branch that the round did not check
+    allows no charging, and one with no sum allows none from the grid without a grant.
     """
-    feeder, is_cut = _under(limits, heard, now)
-    if not (own := dict(limits.branches).get(branch_id)):
-        if not branch_id:
-            return feeder, is_cut
-        caps = tuple(_on_branch(each, branch_id, each.nominal_cap_kw) for each in heard)
-        return _under(feeder, caps, now)[0].closed(), is_cut
-    caps = tuple(_on_branch(each, branch_id, own.nominal_cap_kw) for each in heard)
-    own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps, now)
+    (tightest, is_cut), checked = _under(limits, heard, now), dict(limits.branches)
+    path = summed_path(limits, branch_id, heard[-1] if heard else None)
+    for name in reversed(path):
+        if not (own := checked.get(name)):
+            caps = tuple(_on_branch(each, name, each.nominal_cap_kw) for each in heard)
+            return _under(tightest, caps, now)[0].closed(), is_cut
+        caps = tuple(_on_branch(each, name, own.nominal_cap_kw) for each in heard)
+        own, is_branch_cut = _under(SafetyLimits(**asdict(own)), caps, now)
+        tightest, is_cut = _on_both(tightest, own), is_cut | is_branch_cut
+    if branch_id and branch_id not in path:
+        tightest = replace(tightest, fallback_allowance=pack(unpack(tightest.fallback_allowance).clip(max=0)))
+    return tightest, is_cut
+
+
+def _on_both(above: SafetyLimits, own: CapLimits) -> SafetyLimits:
+    return replace(
+        within(above, own),
+        cleared=own.cleared,  # It already allows for the price above it.
+        usual_price=own.usual_price,
+        learned_price=above.learned_price  # That is the feeder's, so the branch's sales may show a higher.
+        and pack(np.maximum(unpack(above.learned_price), unpack(own.usual_price or ALL_ZERO))),
+        share_scale=pack(np.minimum(unpack(above.share_scale), unpack(own.share_scale))),
+    )
+
+
+def within(limits: Limits, other: CapLimits) -> Limits:
+    """The limits, allowing no more than the other's and requiring no less. Their cap and sale stay."""
 
     def of_both(name: str) -> Floats:
-        return np.array([unpack(getattr(each, name)) for each in (feeder, own)])
+        return np.array([unpack(getattr(each, name)) for each in (limits, other)])
 
-    ceilings_kw = [each.ceiling_kw for each in (feeder, own) if each.ceiling_kw is not None]
-    tightest = replace(
-        feeder,
-        cleared=own.cleared,  # It already allows for the feeder's price.
-        usual_price=own.usual_price,
-        learned_price=feeder.learned_price  # That is the feeder's, so the branch's sales may show a higher.
-        and pack(np.maximum(unpack(feeder.learned_price), unpack(own.usual_price or ALL_ZERO))),
-        share_scale=pack(of_both("share_scale").min(0)),
+    ceilings_kw = [each.ceiling_kw for each in (limits, other) if each.ceiling_kw is not None]
+    return replace(
+        limits,
         fallback_allowance=pack(of_both("fallback_allowance").min(0)),
         fallback_slope=pack(of_both("fallback_slope").max(0)),
-        fallback_life=min(feeder.fallback_life, own.fallback_life),
+        fallback_life=min(limits.fallback_life, other.fallback_life),
         headroom=pack(of_both("headroom").min(0)),
         ceiling_kw=min(ceilings_kw, default=None),
         required_discharge=pack(of_both("required_discharge").max(0)),
     )
-    return tightest, is_cut | is_branch_cut
 
 
 def _on_branch(heard: RoundInputs, branch_id: str, assumed_kw: float) -> RoundInputs:

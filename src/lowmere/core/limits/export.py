@@ -18,7 +18,7 @@ export its part of what is needed, and an alarm says so. journal/decisions/expor
 the other rules that were tried.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -29,7 +29,7 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
-from lowmere.core.limits.reserve import FarmBounds
+from lowmere.core.limits.reserve import FarmBounds, summed_under
 from lowmere.core.limits.state import CheckState
 
 SHARED = 0.98  # of the cap. The rest is for farms' meters' errors, and the seconds that inverters take.
@@ -109,12 +109,17 @@ def with_export_shares(
 
 
 def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -> SafetyLimits:
-    """The limits with the state's shares: the highest of each section, and the farms that have less."""
+    """The limits with the state's shares: the highest on each summed branch, and the farms that have less.
+
+    A farm on another branch may go by any of the first, so it is listed unless it has the highest of all.
+    """
     shares = [state.issued_export_shares[site.site_id] for site in feeder.installed_sites]
-    highest, lower = np.zeros(feeder.section_count), dict[float, list[str]]()
-    np.maximum.at(highest, np.array(feeder.sections, int), shares)
-    for site, section, share in zip(feeder.installed_sites, feeder.sections, shares, strict=True):
-        if share < highest[section]:
+    highest, lower = dict.fromkeys(_names(feeder), 0.0), dict[float, list[str]]()
+    for site, share in zip(feeder.installed_sites, shares, strict=True):
+        name = feeder.tree.nearest_summed(site.branch_id)
+        highest[name] = max(highest[name], share)
+    for site, share in zip(feeder.installed_sites, shares, strict=True):
+        if share < highest.get(site.branch_id, max(highest.values())):
             lower.setdefault(share, []).append(site.site_id)
     beyond_shares, within_shares = [], []
     for name, needed_kw, sunny_kw in _needs(feeder, state):
@@ -124,10 +129,8 @@ def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -
             within_shares.append((name, pack((needed_kw / given_kw).clip(max=1))))
     return replace(
         limit,
-        export_share=float(highest[0]),
-        branch_export_shares=tuple(
-            (b.branch_id, float(highest[n])) for n, b in enumerate(feeder.branches, 1)
-        ),
+        export_share=highest.pop(""),
+        branch_export_shares=tuple(highest.items()),
         lower_export_shares=tuple((share, site_tags(ids)) for share, ids in lower.items()),
         export_cap_kw=feeder.export_cap_kw,
         needed_export_shares=tuple(beyond_shares),
@@ -144,13 +147,13 @@ def share_of(limit: SafetyLimits, site_id: str, branch_id: str | None) -> float 
     return min([sections.get(branch_id, min(sections.values())), *lower])
 
 
-def needed_share_of(limit: SafetyLimits, branch_id: str, interval: int, share: float = 0.0) -> float:
-    """The part of its export connection that import caps need of a farm with this share, in an interval."""
+def needed_share_of(limit: SafetyLimits, path: Sequence[str], interval: int, share: float = 0.0) -> float:
+    """The part of its export connection that import caps need of a farm with this share on this path."""
     needs = (
         whole * float(unpack(parts)[interval % DAY])
         for whole, by_name in ((1.0, limit.needed_export_shares), (share, limit.needed_parts_of_shares))
         for name, parts in by_name
-        if name in ("", branch_id)
+        if name in ("", *path)
     )
     return max(needs, default=0.0)
 
@@ -230,14 +233,14 @@ def _not_curtailing(feeder: Feeder, state: CheckState, cap_kw: float) -> tuple[A
 
 
 def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
-    size_kw, sections = _curtailable_kw(feeder, state), np.array(feeder.sections, int)
+    size_kw = _curtailable_kw(feeder, state)
     (_, feeders_kw, sunny_kw), *branches = _needs(feeder, state)
     # A farm with no export to limit is given its section's share, which keeps it out of the outcome's lists.
     sunny = (sunny_kw > 0) | (size_kw == 0)
-    on_branches = [sunny & (sections == section) for section in range(1, feeder.section_count)]
+    on_branches = [sunny & summed_under(feeder, name) for name in feeder.tree.summed]
     possible_kw = [
         (1 + own.losses) * sum(site.connection_kw[0] for site in own.sites) - own.lowest_cap_kw
-        for own in map(feeder.on_branch, feeder.branches)
+        for own in map(feeder.on_branch, feeder.summed_branches)
     ]
     steps: list[tuple[list[Bools], list[float]]] = [
         (on_branches, [needed_kw.max() for _, needed_kw, _ in branches]),
@@ -249,15 +252,15 @@ def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
     shares, shared_kw = np.zeros(len(size_kw)), _shared_kw(feeder, state)
     for groups, wanted_kw in steps:
         rise = np.zeros(len(size_kw))
-        for group, kw in zip(groups, wanted_kw, strict=True):
-            left = group * (1 - shares)
-            rise += left * _part(kw - group * shares @ size_kw, left @ size_kw)
+        for group, kw in zip(groups[::-1], wanted_kw[::-1], strict=True):  # A branch goes before its parent.
+            left = group * (1 - shares - rise)
+            rise += left * _part(kw - group * (shares + rise) @ size_kw, left @ size_kw)
         shares += rise * _part(shared_kw - shares @ size_kw, rise @ size_kw)
     return shares.clip(max=1)
 
 
 def _names(feeder: Feeder) -> list[str]:
-    return ["", *(branch.branch_id for branch in feeder.branches)]
+    return ["", *feeder.tree.summed]
 
 
 def _needs(feeder: Feeder, state: CheckState) -> list[tuple[str, Floats, Floats]]:
@@ -265,11 +268,11 @@ def _needs(feeder: Feeder, state: CheckState) -> list[tuple[str, Floats, Floats]
 
     The last is by farm: the export connections of its farms that curtail, unless they declare no sun.
     """
-    sunless, sections = set(state.sunless), np.array(feeder.sections, int)
+    sunless = set(state.sunless)
     kw = _curtailable_kw(feeder, state) * [site.site_id not in sunless for site in feeder.installed_sites]
     return [
-        (name, unpack(state.needed_solar_kw.get(name, ALL_ZERO)), kw * (sections == section) if name else kw)
-        for section, name in enumerate(_names(feeder))
+        (name, unpack(state.needed_solar_kw.get(name, ALL_ZERO)), kw * summed_under(feeder, name))
+        for name in _names(feeder)
     ]
 
 

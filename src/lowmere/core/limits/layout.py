@@ -1,10 +1,10 @@
-"""Which layouts of branches and export caps can be held, and held without exposing a farm (P5)."""
+"""Which layouts of branches and export caps can be held."""
 
 import math
 from collections import Counter
 
-from lowmere.core.grid.site import MAX_BRANCHES, SHARE_ROUNDING, UNSTATED_KW, Feeder
-from lowmere.core.grid.tree import HEAD
+from lowmere.core.grid.site import SHARE_ROUNDING, UNSTATED_KW, Feeder
+from lowmere.core.grid.tree import HEAD, MAX_SUMMED
 from lowmere.core.secagg.keepers import MIN_SUM
 
 
@@ -25,56 +25,43 @@ def tree_problem(feeder: Feeder) -> tuple[str, str] | None:
 
 def is_flat(feeder: Feeder) -> bool:
     """Whether the last release can hold its branches: all summed, none inside another, and none on export."""
-    is_summed = {site.branch_id for site in feeder.sites} <= {HEAD, *feeder.tree.summed}
+    homes = [(HEAD, *feeder.tree.summed)[section] for section in feeder.tree.sections]
+    is_summed = len(feeder.branches) <= MAX_SUMMED and homes == [site.branch_id for site in feeder.sites]
     return is_summed and all(not each.parent_id and each.export_cap_kw is None for each in feeder.branches)
 
 
 def layout_problem(feeder: Feeder) -> str | None:
-    """Why this roster must be refused, and what to do about it; None if it need not be.
-
-    Replicas learn a total for each branch and one for the rest, and with branches never a meter's reading.
-    So every sum or difference that they can form covers whole groups, and each group needs MIN_SUM farms.
-    Keepers open no group's total until that many are running.
-    """
-    name, known = f"feeder {feeder.feeder_id}", {"", *(branch.branch_id for branch in feeder.branches)}
+    """Why this roster must be refused, and what to do about it; None if it need not be."""
+    name, known = f"feeder {feeder.feeder_id}", {HEAD, *(branch.branch_id for branch in feeder.branches)}
     if found := tree_problem(feeder):
         return found[1]
-    if any(each.parent_id or each.export_cap_kw is not None for each in feeder.branches):
-        return f"{name} would have a branch inside another, or one with an export cap, and those are not held"
-    if len(feeder.branches) > MAX_BRANCHES:
-        return f"{name} would have {len(feeder.branches)} branches; expected at most {MAX_BRANCHES}"
     if stray := next((site for site in feeder.sites if site.branch_id not in known), None):
         return f"{stray.site_id} would be on branch {stray.branch_id}, but {name} has no such branch"
-    farms = Counter(site.branch_id for site in feeder.sites)
     for branch in feeder.branches:
-        if 0 < (count := farms[branch.branch_id]) < MIN_SUM:
+        own, place = feeder.on_branch(branch), f"branch {branch.branch_id} of {name}"
+        if (shares_kw := math.fsum(site.share_kw for site in own.sites)) > own.cap_kw * (1 + SHARE_ROUNDING):
             return (
-                f"branch {branch.branch_id} of {name} would have {count} farm(s), and a sum of "
-                f"under {MIN_SUM} would expose them. Join it with a neighbouring branch, under the lower cap"
+                f"the shares on {place} would be {shares_kw:.10g} kW, over its cap of {own.cap_kw:.10g} kW. "
+                "Lower them first"
             )
-        shares_kw = math.fsum(site.share_kw for site in feeder.sites if site.branch_id == branch.branch_id)
-        if shares_kw > branch.cap_kw * (1 + SHARE_ROUNDING):
-            return (
-                f"the shares on branch {branch.branch_id} of {name} would be {shares_kw:.10g} kW, over its "
-                f"cap of {branch.cap_kw:.10g} kW. Lower them first"
-            )
-    if feeder.branches and 0 < farms[""] < MIN_SUM:
-        return (
-            f"{farms['']} farm(s) of {name} would be on no branch, and the feeder's sum less the "
-            f"branches' would expose them. Leave none or at least {MIN_SUM} outside the branches"
-        )
+        if problem := _export_problem(own, branch.export_cap_kw, place):
+            return problem
+    return _export_problem(feeder, feeder.export_cap_kw, name)
+
+
+def _export_problem(feeder: Feeder, cap_kw: float | None, place: str) -> str | None:
     is_stated = all(site.export_kw < UNSTATED_KW for site in feeder.sites)
-    if feeder.export_cap_kw is not None and is_stated and feeder.uncurtailed_kw > feeder.export_cap_kw:
-        return (
-            f"the sites of {name} that can't curtail or are not installed may export "
-            f"{feeder.uncurtailed_kw:.10g} kW, over its export cap of {feeder.export_cap_kw:.10g} kW. "
-            "List their true export_kw, which is 0 for a site that generates nothing"
-        )
-    return None
+    if cap_kw is None or not is_stated or feeder.uncurtailed_kw <= cap_kw:
+        return None
+    return (
+        f"the sites of {place} that can't curtail or are not installed may export "
+        f"{feeder.uncurtailed_kw:.10g} kW, over its export cap of {cap_kw:.10g} kW. "
+        "List their true export_kw, which is 0 for a site that generates nothing"
+    )
 
 
 def unsummed_warning(before: Feeder, after: Feeder) -> str:
-    """A sentence for each group that a change leaves with too few installed farms for a sum; or none.
+    """A sentence for each section that a change leaves with too few installed farms for a sum; or none.
 
     Such a change is not refused: the roster must be true, and every roll-out passes through it.
     """
@@ -88,5 +75,7 @@ def unsummed_warning(before: Feeder, after: Feeder) -> str:
 
 
 def _unsummed(feeder: Feeder) -> dict[str, int]:
-    farms = Counter(site.branch_id for site in feeder.installed_sites)
-    return {name: count for name, count in farms.items() if feeder.branches and count < MIN_SUM}
+    names = HEAD, *feeder.tree.summed
+    return {
+        names[at]: count for at, count in Counter(feeder.sections).items() if names[1:] and count < MIN_SUM
+    }

@@ -85,12 +85,17 @@ class FarmBounds(NamedTuple):
         return total_kw
 
 
+def summed_under(feeder: Feeder, branch_id: str) -> Bools:
+    """By installed farm, whether it is in a section that is wholly under this branch, or under the head."""
+    return np.isin(feeder.sections, feeder.tree.sections_below(branch_id))
+
+
 def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None) -> FarmBounds:
     """The table for this roster or one of its branches, from what the farms have declared and may hold."""
     floor_kw = floors_kw(feeder, state.sunless)
     if branch:
-        floor_kw = floor_kw[[site.branch_id == branch.branch_id for site in feeder.installed_sites]]
-        feeder = feeder.on_branch(branch)
+        floor_kw = floor_kw[summed_under(feeder, branch.branch_id)]
+        feeder = feeder.summed_on(branch)
     (ids, listed), (import_kw, export_kw) = _batteries(feeder), _connections_kw(feeder)
     rise = 1 + feeder.safety * feeder.design_rise
     held = np.reshape([state.batteries.get(site_id, (0.0, 0.0)) for site_id in ids], (-1, 2))
@@ -170,12 +175,10 @@ def _floors_kw(feeder: Feeder, sunless: tuple[str, ...]) -> Floats:
     if feeder.guard == "declared" or feeder.export_cap_kw is not None:
         return -_connections_kw(feeder)[1, :]
     import_kw, export_kw = _connections_kw(feeder, sunless)
-    guards_kw = np.array(
-        [guard_for(each, sunless) for each in (feeder, *map(feeder.on_branch, feeder.branches))]
-    )
-    guard_kw = guards_kw[list(feeder.sections)].clip(
-        max=guards_kw[0]
-    )  # the lower of its branch's and feeder's
+    guard_kw = np.full(len(import_kw), guard_for(feeder, sunless))  # the lowest of any sum that it is in
+    for branch in feeder.summed_branches:
+        own_kw = guard_for(feeder.summed_on(branch), sunless)
+        np.minimum(guard_kw, own_kw, out=guard_kw, where=summed_under(feeder, branch.branch_id))
     floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_kw)
     return floor_kw
 

@@ -6,7 +6,7 @@ Each time of day that has passed since has replaced one reading in seven, so:
 
 The highest draw is the fault model's: each farm at its declared peak, and any one at its connection. The
 bound is often far under the farms' usual peaks. It only decides whether a round is refused (P3), and allows
-no charging. A section is a branch, or all the farms that are on none. Arrays are by slot.
+no charging. `grid/tree.py` says what a section is. Arrays are by slot.
 """
 
 import zlib
@@ -27,7 +27,7 @@ class Sections:
 
     def __init__(self, feeder: Feeder, state: CheckState, farms: FarmBounds, inside: Bools, now: int) -> None:
         self.numbers = np.array(feeder.sections, int)  # by farm
-        self._branches, self._last, self._imports = feeder.branches, state.section_sums, state.imports
+        self._branches, self._last, self._imports = feeder.summed_branches, state.section_sums, state.imports
         self._farms, self._inside, self._now = farms, inside, now
         sunless = state.sunless if feeder.export_cap_kw is None else ()  # Under a cap they may only sleep.
         self._export_kw = farms.export_kw * ~np.isin(farms.site_ids, sunless)

@@ -61,6 +61,10 @@ class CheckState(msgspec.Struct, frozen=True):
     imports: dict[str, int] = {}  # with branches, each farm's last `LocalUpdate.imports`
     disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
     worst_days: dict[str, WorstDays] = {}  # as `last_sums`. An earlier release drops it, and reserves more.
+    export_parts: dict[str, dict[str, float]] = {}  # by branch and farm: the most of its cap that it may hold
+    # By farm that has heard limits on its charging: the last round's, packed; or empty if it missed those.
+    charge_limits: dict[str, bytes] = {}
+    charge_limits_from: int = 0
     # The merge's, which the check only carries.
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}
@@ -128,7 +132,7 @@ class CheckState(msgspec.Struct, frozen=True):
 
     def with_imports(self, feeder: Feeder, declared: Mapping[str, int]) -> "CheckState":
         """The state with these farms' marks of their imported readings. Only `section_sums` needs them."""
-        marks, sites = self.imports | dict(declared), feeder.installed_sites if feeder.branches else ()
+        marks, sites = self.imports | dict(declared), feeder.installed_sites if feeder.tree.summed else ()
         return replace(self, imports={site.site_id: marks.get(site.site_id, 0) for site in sites})
 
     def lacks_batteries_of(self, feeder: Feeder) -> bool:

@@ -1,6 +1,6 @@
 """A constraint: a cap by time on the summed flow of some farms, in one direction.
 
-A feeder has one on its import, one on each branch's import, and perhaps one on its export. They are worked
+The feeder and each summed branch have one on their import, and perhaps one on their export. They are worked
 out from the roster, the last round and the operator's caps, so a new owner gets the same ones.
 """
 
@@ -14,7 +14,7 @@ from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.site import DAY, Branch, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S
-from lowmere.core.limits.reserve import live_limits
+from lowmere.core.limits.reserve import live_limits, summed_under
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.export import Exporters
 from lowmere.core.live.farms_sum import FarmsSum
@@ -29,12 +29,13 @@ class Constraint(NamedTuple):
     kind: ConstraintKind
     branch_id: str  # where it is measured; empty for the feeder's head
     parent: str  # the name of the next constraint above it in that direction, if there is one
-    members: Bools  # by installed farm
+    members: Bools  # by installed farm: those in its sum
+    covered: Bools  # those, and any under it that are summed higher up, which count at their connections
     nominal_kw: float  # its cap at times with no other
     steered_kw: Floats  # by member: its battery's kW, or the export connection of a farm that can curtail
     possible: Bounded  # what the flow can be at all
     sums: FarmsSum  # which reads a live sum of the members' draws
-    exporters: Exporters | None = None  # only under a cap on export
+    exporters: Exporters | None = None  # only on the feeder's export. Farms hold a branch's in parts.
     # By slot: the cap, the room that the last round sold, and the most charging that needs no grant.
     caps_kw: Sequence[float] = (0.0,) * DAY
     sold_kw: Sequence[float] = (0.0,) * DAY
@@ -44,7 +45,7 @@ class Constraint(NamedTuple):
     @property
     def side(self) -> int:
         """1 for import, and -1 for export."""
-        return -1 if self.exporters else 1
+        return -1 if self.kind == EXPORT else 1
 
     @property
     def farms(self) -> tuple[Sequence[str], bytes, bytes]:
@@ -57,36 +58,47 @@ class Constraint(NamedTuple):
 
     def under(self, outlook: RoundInputs) -> "Constraint":
         """This constraint with the operator's caps by time."""
-        steps_kw = outlook.caps_by_step_kw(
-            EXPORT if self.exporters else IMPORT, self.branch_id, self.nominal_kw
-        )
-        if self.exporters:
-            return self._replace(caps_kw=outlook.export_caps_kw(self.nominal_kw).tolist(), steps_kw=steps_kw)
-        own = outlook.on_branch(self.branch_id, self.nominal_kw) if self.branch_id else outlook
-        return self._replace(caps_kw=caps_kw(own).tolist(), steps_kw=steps_kw)
+        place = self.branch_id, self.nominal_kw
+        if self.side < 0:
+            by_slot_kw = outlook.export_caps_kw(self.nominal_kw, self.branch_id)
+        else:
+            by_slot_kw = caps_kw(outlook.on_branch(*place) if self.branch_id else outlook)
+        steps_kw = outlook.caps_by_step_kw(IMPORT if self.side > 0 else EXPORT, *place)
+        return self._replace(caps_kw=by_slot_kw.tolist(), steps_kw=steps_kw)
 
 
 def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
-    """The feeder's import, its branches' in the order of their sections, and then its export."""
-    found = [_on_import(feeder, merge_state, branch) for branch in (None, *feeder.branches)]
-    if feeder.export_cap_kw is not None:
-        head, exporters = found[0], Exporters(feeder, load_state(merge_state))
-        figures = feeder.export_cap_kw, exporters.steered_kw, head.possible.mirrored()
-        found.append(Constraint(EXPORT, EXPORT, "", "", head.members, *figures, head.sums, exporters))
-    return found
+    """On import, the feeder's and its summed branches', with parents first. Then the same on export."""
+    found = [_on_import(feeder, merge_state, branch) for branch in (None, *feeder.summed_branches)]
+    caps_kw = [feeder.export_cap_kw, *(branch.export_cap_kw for branch in feeder.summed_branches)]
+    return found + [
+        _on_export(own, cap_kw, None if own.branch_id else Exporters(feeder, load_state(merge_state)))
+        for own, cap_kw in zip(found, caps_kw, strict=True)
+        if cap_kw is not None
+    ]
+
+
+def _on_export(own: Constraint, cap_kw: float, exporters: Exporters | None) -> Constraint:
+    name, steered_kw = (
+        constraint_name(EXPORT, own.branch_id),
+        exporters.steered_kw if exporters else 0 * own.steered_kw,
+    )
+    figures = own.members, own.covered, cap_kw, steered_kw, own.possible.mirrored()
+    return Constraint(name, EXPORT, own.branch_id, "", *figures, own.sums, exporters)
 
 
 def _on_import(feeder: Feeder, merge_state: bytes, branch: Branch | None) -> Constraint:
     bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
-    part, branch_id = (feeder.on_branch(branch), branch.branch_id) if branch else (feeder, "")
-    members = np.array([branch_id in ("", site.branch_id) for site in feeder.installed_sites], bool)
+    part, branch_id = (feeder.summed_on(branch), branch.branch_id) if branch else (feeder, "")
+    covered = [branch_id in ("", *feeder.tree.path(site.branch_id)) for site in feeder.installed_sites]
     kind: ConstraintKind = "branch" if branch else IMPORT
     return Constraint(
         constraint_name(kind, branch_id),
         kind,
         branch_id,
-        parent=IMPORT if branch else "",
-        members=members,
+        parent=constraint_name(IMPORT, branch.parent_id) if branch else "",
+        members=summed_under(feeder, branch_id),
+        covered=np.array(covered, bool),
         nominal_kw=part.cap_kw,
         steered_kw=bounds.battery_kw,
         possible=_possible_draw(part),

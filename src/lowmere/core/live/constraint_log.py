@@ -195,8 +195,11 @@ def breach_alarm(name: str, start_s: float, mean_kw: float, cap_kw: float, is_su
     text = f"the cap of {cap_kw:.0f} kW {'was' if is_sure else 'may have been'} breached: "
     text += f"from {slot_in_words(slot_at(start_s))} the measured mean was {mean_kw:.0f} kW"
     text += " or more, since some readings over the cap are not in that figure" * (mean_kw <= cap_kw)
-    return Alarm(AlarmKind.EXPORT_OVER_CAP if name == EXPORT else AlarmKind.CAP_BREACHED, _at(name) + text)
+    return Alarm(
+        AlarmKind.EXPORT_OVER_CAP if name.startswith(EXPORT) else AlarmKind.CAP_BREACHED, _at(name) + text
+    )
 
 
 def _at(name: str) -> str:
-    return {IMPORT: "", EXPORT: "in export, "}.get(name, f"on {name}, ")
+    place = name.removeprefix(IMPORT).removeprefix(EXPORT).lstrip()
+    return f"on {place}, " * bool(place) + "in export, " * name.startswith(EXPORT)

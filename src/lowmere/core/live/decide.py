@@ -78,18 +78,18 @@ def is_signal_due(now_s: float, began_s: float, head: ConstraintState, reading: 
 
 def decide(tick: Tick, constraints: Sequence[Constraint], state: LoopState) -> list[tuple[Bools, Decision]]:
     """The signals, each with the farms that may be sent it. No farm is in two. Parents must come first."""
-    is_steered = np.logical_or.reduce([each.steered_kw > 0 for each in constraints if not each.parent])
+    is_steered = np.logical_or.reduce([each.steered_kw > 0 for each in constraints if not each.branch_id])
     signalled = is_steered & tick.connected & ~tick.absent
     sections: dict[str, _Section] = {}
-    for constraint in (each for each in constraints if not each.exporters):
+    for constraint in (each for each in constraints if each.side > 0):
         above = sections.get(constraint.parent)
         if above:
-            above.farms &= ~constraint.members
+            above.farms &= ~constraint.covered
         if constraint.parent and (not above or tick.absent[constraint.members].all()):
             continue
         if own := _steer(tick, constraint, state):
             decision = _tighter_of(above.decision, own.decision) if above else own.decision
-            sections[constraint.name] = _Section(constraint, own, signalled & constraint.members, decision)
+            sections[constraint.name] = _Section(constraint, own, signalled & constraint.covered, decision)
     for constraint in constraints:
         if constraint.exporters and sections:
             _add_export_leases(tick, constraint, state, signalled, sections.values())
@@ -143,7 +143,7 @@ def gap_excess_kw_s(
     now_s: float, constraint: Constraint, cap_kw: float, gaps: Gaps, is_metered: bool
 ) -> float:
     """The most by which this interval's unmeasured time has passed the cap. Export lapses to safe shares."""
-    if constraint.exporters or not (unmeasured_s := gaps.as_of(now_s)):
+    if constraint.side < 0 or not (unmeasured_s := gaps.as_of(now_s)):
         return 0.0
     worst = constraint.sums.worst_draw(slot_at(now_s))
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.

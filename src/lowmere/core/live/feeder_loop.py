@@ -12,12 +12,13 @@ from collections.abc import Collection, Iterator, Mapping
 import numpy as np
 
 from lowmere.core.grid.arrays import Bools
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.branch_parts import may_be_signalled
 from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import Answer, Question
-from lowmere.core.live.constraint import Constraint, constraints_of
+from lowmere.core.live.constraint import Constraint, constraints_of, slot_at
 from lowmere.core.live.constraint_log import ClockDoubt, measured_before
 from lowmere.core.live.decide import Tick, decide, is_signal_due
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews, SentToShares
@@ -43,7 +44,7 @@ class FeederLoop:
         self.meters_branch: Mapping[str, str] = {}  # by enrolled meter; empty for one at the feeder's head
         self.is_urgent = False  # An order is ending charging that leases on export count on.
         self._caps: CapsInForce | None = None
-        self._merge_state = b""
+        self._merge_state, self._may_signal = b"", np.ones((DAY, 0), bool)  # by slot and farm
         self._ranges: dict[Quantity, Ranges] = {}
         self._clock = ClockDoubt()
         self._has_new_reading = False
@@ -65,6 +66,7 @@ class FeederLoop:
         if (was, merge_state) != (self._feeder, self._merge_state):
             self._follow_roster(was, self._feeder)
         self.constraints = [each.under(self._caps.outlook) for each in self.constraints]
+        self._may_signal = may_be_signalled(self._feeder, self._merge_state, self._caps.outlook)
         if any(isinstance(each, SentToShares) for each in news):
             self.is_urgent = any(each.side < 0 and own.sent for each, own in self._measured_at(""))
 
@@ -79,7 +81,7 @@ class FeederLoop:
             if each.side > 0 and (each.farms != last.get(each.name) or was.sections != feeder.sections):
                 self.state.sums[each.branch_id].reading = None
         bounds = self._head.sums.bounds
-        sections = np.array(feeder.sections if feeder.branches else (), np.int64)
+        sections = np.array(feeder.sections if feeder.tree.summed else (), np.int64)
         self.site_ids = bounds.site_ids
         self._ranges = {
             Quantity.DRAW: Ranges.of_draws(bounds.floor_kw, bounds.import_kw)._replace(sections=sections),
@@ -176,9 +178,10 @@ class FeederLoop:
             return
         self.state.meters.backfill.metered_since_s = None
         self._beyond.note(now_s, self.site_ids, reading)
-        for section, each in enumerate(self._imports):
-            if not (section and reading.absent[each.members].all()):
-                own = reading.of_section(section, np.flatnonzero(each.members)) if section else reading
+        for each in self._imports:
+            if not (each.parent and reading.absent[each.members].all()):
+                below = self._feeder.tree.sections_below(each.branch_id)
+                own = reading.of_sections(below, each.members) if each.parent else reading
                 ledger, _ = self.state.constraints[each.name].leases_at(now_s, each)
                 self.state.sums[each.branch_id].read(now_s, own, each, ledger, self.responses.allowed_s)
                 self._log_reading(now_s, each.branch_id)
@@ -225,7 +228,7 @@ class FeederLoop:
     def is_metered(self) -> bool:
         """Whether the feeder has enough meters to be steered by them. Branches need the sum of draws."""
         feeder = self._feeder
-        return feeder.metered and not feeder.branches and len(self.state.meters.enrolled) >= METERS_NEEDED
+        return feeder.metered and not feeder.tree.summed and len(self.state.meters.enrolled) >= METERS_NEEDED
 
     @property
     def quantity(self) -> Quantity:
@@ -253,7 +256,7 @@ class FeederLoop:
         if not (has_new_reading or self.is_urgent):
             return []
         summed, is_metered = self.state.sums[""].fresh(now_s, self.quantity), self.is_metered
-        connected = self._head.members if connected is None else connected
+        connected = self._may_signal[slot_at(now_s)] & (True if connected is None else connected)
         absent = summed.absent if summed and not is_metered else np.zeros_like(connected)
         charging = summed if is_metered else None
         delays_s = self.responses.allowed_s, self.responses.beyond_allowed_s, self._clock.error_s

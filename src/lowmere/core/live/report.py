@@ -110,4 +110,4 @@ class Report(NamedTuple):
                 if not each.branch_id:
                     yield notice
                     return
-                yield on_branch(each.branch_id, notice)
+                yield from [on_branch(each.branch_id, notice)] * (each.side > 0)

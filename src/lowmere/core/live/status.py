@@ -59,8 +59,8 @@ class ConstraintStatus(Struct, frozen=True):
 
 
 def constraint_name(kind: ConstraintKind, branch_id: str) -> str:
-    """`import`, `export` or `branch ID`."""
-    return f"branch {branch_id}" if kind == "branch" else kind
+    """`import`, `export`, `branch ID` or `export branch ID`."""
+    return "export " * (kind == EXPORT) + f"branch {branch_id}" if branch_id else kind
 
 
 class LiveStatus(Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 a cap on             is held by
 a feeder's import    the hourly check, farms' shares, and the live loop
-a branch's import    the same
+a branch's import    the same; or if it has no sum, its farms, each by a limit on its charging
 a feeder's export    the live loop. Farms have no export shares meanwhile, and export only by its leases
 a branch's export    its farms, each to a part of the cap in proportion to its export connection
 one site             that farm, at each sample
@@ -31,6 +31,7 @@ from lowmere.core.grid.plausibility import Doubt
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit, packed_steps
 from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
+from lowmere.core.limits.branch_parts import export_limit
 
 AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
 NO_END = 2**31  # as its `end`
@@ -126,12 +127,11 @@ def target_problem(feeder: Feeder, direction: Direction, branch_id: str, site_id
 
 def usual_cap_kw(feeder: Feeder, direction: Direction, branch_id: str, site_id: str) -> float:
     """A target's cap while it has no temporary one. With none of its own, that is its connections."""
-    if site_id or (branch_id and direction == "export"):
-        sites = (s for s in feeder.sites if (s.site_id == site_id if site_id else s.branch_id == branch_id))
-        return sum(site.connection_kw[direction == "export"] for site in sites)
-    if direction == "export":
-        return feeder.export_cap_kw or 0.0
-    return next((each.cap_kw for each in feeder.branches if each.branch_id == branch_id), feeder.cap_kw)
+    own = next((each for each in feeder.branches if each.branch_id == branch_id), feeder)
+    if not site_id and (cap_kw := own.export_cap_kw if direction == "export" else own.cap_kw) is not None:
+        return cap_kw
+    sites = (site for site in feeder.sites_under(branch_id) if site_id in ("", site.site_id))
+    return sum(site.connection_kw[direction == "export"] for site in sites) * bool(site_id or branch_id)
 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
@@ -163,6 +163,9 @@ def with_other_caps(
     """The outlook with the caps on export and on single sites, as known in interval `known_at`."""
     export_caps, site_limits = list[CapSpan](), list[SiteLimit]()
     on_branches = defaultdict[str, list[CapSpan]](list)
+    for branch in feeder.branches:
+        if branch.export_cap_kw is not None:
+            on_branches[branch.branch_id].append((0, NO_END, float(branch.export_cap_kw)))
     for cap in (each for each in _known(caps, known_at) if not each.is_checked_by_rounds):
         if not (spans := cap.spans(outlook.now, outlook.now + LATER_HORIZON)):
             continue
@@ -172,19 +175,9 @@ def with_other_caps(
             on_branches[cap.branch_id] += spans
         elif feeder.export_cap_kw is not None:
             export_caps += spans
-    site_limits += [_among_sites(feeder, *each) for each in on_branches.items()]
+    site_limits += [export_limit(feeder, *each) for each in on_branches.items()]
     return replace(outlook, export_caps=tuple(export_caps) or UNSET, site_limits=tuple(site_limits) or UNSET)
 
 
 def _known(caps: Iterable[TemporaryCap], now: int) -> Iterator[TemporaryCap]:
     return (cap for cap in caps if cap.as_of(now).announced <= now)
-
-
-def _among_sites(feeder: Feeder, branch_id: str, spans: list[CapSpan]) -> SiteLimit:
-    """A branch's caps on export, less what nothing can limit, in parts for the farms that curtail."""
-    branch = replace(feeder, sites=tuple(site for site in feeder.sites if site.branch_id == branch_id))
-    sites = [site for site in branch.installed_sites if site.curtails and site.connection_kw[1]]
-    whole_kw, unlimited_kw = sum(site.connection_kw[1] for site in sites), branch.uncurtailed_kw
-    parts = tuple((site.site_id, site.connection_kw[1] / whole_kw) for site in sites)
-    left = tuple((start, end, max(kw - unlimited_kw, 0.0)) for start, end, kw in spans)
-    return SiteLimit(parts, "export", left, branch_id)

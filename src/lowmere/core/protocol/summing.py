@@ -24,7 +24,9 @@ def outlook_digest(outlook: RoundInputs) -> bytes:
     """The SHA-256 of the time and the caps that a check is about. It is the same on every tariff."""
     common = replace(outlook.without_prices(), nominal_cap_kw=float(outlook.nominal_cap_kw))
     # No farm's values depend on these, and the last release's outlooks lack them.
-    common = replace(common, export_cap_kw=UNSET, export_caps=UNSET, site_limits=UNSET, stepped_caps=UNSET)
+    common = replace(
+        common.with_limits({}), export_cap_kw=UNSET, export_caps=UNSET, stepped_caps=UNSET, parents=UNSET
+    )
     return hashlib.sha256(encode(common)).digest()
 
 

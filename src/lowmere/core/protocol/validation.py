@@ -8,9 +8,10 @@ import math
 
 import numpy as np
 
-from lowmere.core.grid.site import DAY, MAX_AMOUNT, MAX_BRANCHES
+from lowmere.core.grid.site import DAY, MAX_AMOUNT
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.core.grid.time import INTERVAL_S, Timetable, checked_timezone
+from lowmere.core.grid.tree import MAX_SUMMED
 from lowmere.core.limits.bids import NO_SALE, PRICES
 from lowmere.core.limits.envelope import CapLimits
 from lowmere.core.limits.export import AMPLE
@@ -52,8 +53,7 @@ def validate_outlook(outlook: RoundInputs) -> None:
             _require_between(field, cap_kw, 0, MAX_FLOAT32)
             for interval in start, end:
                 _require_between(field, interval, -MAX_INTERVAL, MAX_INTERVAL)
-    for _, part in (each for limit in outlook.site_limits or () for each in limit.parts):
-        _require_between("outlook.site_limits", part, 0, 1)
+    _validate_own_limits(outlook)
     _require_between("outlook.export_cap_kw", outlook.export_limit_kw, 0, math.inf)
     for _, cap_kw in outlook.later_caps:
         _require_between("outlook.later_caps", cap_kw, -MAX_FLOAT32, MAX_FLOAT32)
@@ -65,6 +65,21 @@ def validate_outlook(outlook: RoundInputs) -> None:
         checked_timezone(outlook.timezone)
     except ValueError as error:
         raise Malformed(f"`outlook.timezone`: {error}") from None
+
+
+def _validate_own_limits(outlook: RoundInputs) -> None:
+    for own in outlook.site_limits or ():
+        _require_between("outlook.site_limits", own.unlimited_kw, 0, MAX_FLOAT32)
+        for _, part in own.parts:
+            _require_between("outlook.site_limits", part, 0, 1)
+    for limit in outlook.charge_limits or ():
+        for start, end, room_kw in (0, 0, limit.room_kw), *limit.spans:
+            _require_between("outlook.charge_limits", room_kw, -MAX_FLOAT32, MAX_FLOAT32)
+            for interval in start, end:
+                _require_between("outlook.charge_limits", interval, -MAX_INTERVAL, MAX_INTERVAL)
+        for _, bound_kw, part in limit.farms:
+            _require_between("outlook.charge_limits", bound_kw, 0, MAX_FLOAT32)
+            _require_between("outlook.charge_limits", part, 0, 1)
 
 
 def validate_check(check: Check) -> None:
@@ -104,7 +119,7 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     if limit.export_room:
         _require_row("limit.export_room", limit.export_room, 0, AMPLE)
     _require_between("limit.absorbs", limit.absorbs, 0, 1)
-    _require_between("len(limit.branches)", len(limit.branches), 0, MAX_BRANCHES)
+    _require_between("len(limit.branches)", len(limit.branches), 0, MAX_SUMMED)
     for each in limit, *(own for _, own in limit.branches):
         _require_within_round("limit.issued", each.issued, outcome.round, timetable)
         _validate_limits(each)

@@ -48,6 +48,7 @@ class DispatchCheck:
             site = replace(site, battery=replace(site.battery, kw=0.0))
         self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.wrong_clock = False
+        self.branches: Sequence[str] = ()  # that it is under
         self.grant, self._steps = GrantBound(site.battery.kw), Steps(site, booted_s, operated, report)
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
         self._shares_kw: set[float] = set()  # that bound it in this interval
@@ -142,13 +143,12 @@ class DispatchCheck:
         return float(scale * self._site.share_kw)
 
     def _outcomes(self) -> list[Outcome]:
-        """Its outcome, and the same with its branch's limits in place of the feeder's."""
+        """Its outcome, and the same with the limits of each branch above it in place of the feeder's."""
         if not (outcome := self.outcome):
             return []
-        if not (own := dict(outcome.limit.branches).get(self._site.branch_id)):
-            return [outcome]
-        limit = replace(outcome.limit, **asdict(own) | {"left_out": outcome.limit.left_out})
-        return [outcome, replace(outcome, limit=limit)]
+        above = (asdict(own) for name, own in outcome.limit.branches if name in self.branches)
+        limits = (replace(outcome.limit, **own | {"left_out": outcome.limit.left_out}) for own in above)
+        return [outcome, *(replace(outcome, limit=limit) for limit in limits)]
 
     def _lasting_kw(self, event: Dispatched) -> float:
         """The discharge that would leave just the backup at the end of the interval."""

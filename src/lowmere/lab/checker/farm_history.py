@@ -212,6 +212,7 @@ class FarmHistory:
         self._meter = SiteTraces(self._data.fleet, self._site_id)
         self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
         self._dispatches.bids = self._bids
+        self._dispatches.branches = self._data.fleet.feeder_of(self._site_id).tree.path(self._site.branch_id)
         self._keeper = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -273,7 +274,12 @@ class FarmHistory:
         others = tuple(
             each for each in outlook.site_limits or () if dict(each.parts).keys() != {self._site_id}
         )
-        common = replace(outlook.without_prices() if is_mixed else outlook, site_limits=others)
+        theirs = tuple(
+            each for each in outlook.charge_limits or () if [i for i, _, _ in each.farms] != [self._site_id]
+        )
+        common = replace(
+            outlook.without_prices() if is_mixed else outlook, site_limits=others, charge_limits=theirs
+        )
         digest = hashlib.sha256(encode(common)).digest()
         self._observed.rounds[opened.round].openings.add((opened.base_version, digest))
         is_own = has_own_prices(fleet, self._site_id, outlook)

@@ -39,9 +39,10 @@ class Sums:
     ) -> None:
         """With a `branch_id`, `feeder` is that branch."""
         self._data, self._feeder, self._observed, self._report = data, feeder, observed, report
-        self._branch_id, self._site_ids = branch_id, {site.site_id for site in feeder.sites}
+        self._branch_id, self._site_ids = branch_id, {site.site_id for site in feeder.installed_sites}
         self._branches = [
-            Sums(data, feeder.on_branch(each), observed, report, each.branch_id) for each in feeder.branches
+            Sums(data, feeder.summed_on(each), observed, report, each.branch_id)
+            for each in feeder.summed_branches
         ]
         self._declared = Declarations(feeder, observed)
         self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sum
@@ -67,7 +68,10 @@ class Sums:
         found = self._recompute(evidence, check) if evidence.policy or evidence.verdict.summed_kw else None
         self._judge_limits(evidence, found)
         for branch in self._branches:
-            branch._judge_branch(evidence, counted, found)
+            inside = [
+                name for name in self._feeder.tree.summed if branch._branch_id in self._feeder.tree.path(name)
+            ]
+            branch._judge_branch(evidence, counted, found and found.of_sections(inside))
 
     def _judge_branch(self, evidence: Evidence, counted: Choices, found: Recomputed | None) -> None:
         """Judges this branch's part of its feeder's evidence, by the same claims."""
@@ -83,7 +87,7 @@ class Sums:
                 limit=replace(evidence.limit, **asdict(limit)),
                 verdict=replace(evidence.verdict, **asdict(verdict)),
             )
-            self._judge_limits(own, found.parts.get(self._branch_id) if found else None)
+            self._judge_limits(own, found)
 
     def _absent_charging_kw(self, evidence: Evidence) -> Floats:
         if not self._branch_id:

@@ -42,6 +42,14 @@ class Recomputed(NamedTuple):
     risen_kw: Floats  # day x slot: their demand, with the design rise
     parts: dict[str, "Recomputed"]  # by branch, with "" for the farms on none
 
+    def of_sections(self, names: list[str]) -> "Recomputed | None":
+        """The sum of these branches' sections; None if none of them has one."""
+        if not (parts := {name: self.parts[name] for name in names if name in self.parts}):
+            return None
+        by_field = zip(*(each[:4] for each in parts.values()), strict=True)
+        summed_kw, noiseless_kw, true_kw, risen_kw = (np.sum(each, 0) for each in by_field)
+        return Recomputed(summed_kw, noiseless_kw, true_kw, risen_kw, parts)
+
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
     """Checks that each attempt of a round has one set of farms and one challenge.
@@ -107,7 +115,7 @@ def recompute(
             its_seeds = compress(seeds, np.equal(sections, section))
             noise[number, section] = noise_of_group(layout, its_seeds, check.noise_kw)
         due = (whole.shares + noise)[number, : max(sections) + 1].ravel()
-        due += pad_of_group(layout, [*seeds, bytes(sections if feeder.branches else ())], len(due))
+        due += pad_of_group(layout, [*seeds, bytes(sections if feeder.tree.summed else ())], len(due))
         for keeper in (card.site_id for card in group):
             total = told.totals.get((check.attempt, keeper))
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):
@@ -115,7 +123,7 @@ def recompute(
     noise_kw = noise.sum(0) * UNIT_KW
     rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
     summed_kw = whole.values_kw + noise_kw + rounding_kw * (layout.kinds != DRAW)
-    true_kw, ids = whole.true_kw + noise_kw, ["", *(each.branch_id for each in feeder.branches)]
+    true_kw, ids = whole.true_kw + noise_kw, ["", *feeder.tree.summed]
     parts = {
         ids[n]: Recomputed(summed_kw[n], whole.true_kw[n], true_kw[n], whole.risen_kw[n], {})
         for n in set(sections)

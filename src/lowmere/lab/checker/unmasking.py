@@ -151,8 +151,8 @@ def range_of(site: Site, feeder: Feeder) -> tuple[int, int]:
 
 
 def section_of(site: Site, feeder: Feeder) -> int:
-    """The number of the total that the farm must be in: 0, or that of its branch."""
-    return ["", *(branch.branch_id for branch in feeder.branches)].index(site.branch_id)
+    """The number of the total that the farm must be in: 0, or that of a branch above it."""
+    return feeder.tree.sections[feeder.sites.index(site)]
 
 
 def wrapped_seeds(data: bytes) -> list[bytes]:

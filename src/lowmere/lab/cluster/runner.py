@@ -18,6 +18,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
+from lowmere.core.limits.branch_parts import for_farms
 from lowmere.core.protocol.caps import TemporaryCap, with_other_caps
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Dispatch
@@ -176,7 +177,9 @@ class Runner:
             with contextlib.suppress(StoreUnavailable):
                 await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps, share_through))
                 outlook = outlook_at(first, feeder.cap_kw, (), caps)
-                outlooks[feeder.feeder_id] = with_other_caps(outlook, feeder, caps, first)
+                outlooks[feeder.feeder_id] = for_farms(
+                    with_other_caps(outlook, feeder, caps, first), feeder, b""
+                )
         await self._server.ask_hosts(lambda _: control.AwaitInputs(outlooks, wait_s))
 
     async def _begin(self, round: int) -> set[str]:

@@ -109,9 +109,7 @@ class SimulatedFarm:
         heard = self.round_client.machine.limits.outlook
         if not (outlook and heard and self.link.to_owner):
             return False
-        own = outlook.for_farm(self.round_client.machine.site.site_id)
-        names = "cap_kw", "later_caps", "branch_caps", "export_caps", "site_limits"
-        return any(getattr(heard, name) != getattr(own, name) for name in names)
+        return _caps_in(heard) != _caps_in(outlook.for_farm(self.round_client.machine.site.site_id))
 
     def end_hour(self) -> control.Hour | None:
         """What the farm did in the hour. None if it took no step, and saved no version."""
@@ -189,3 +187,10 @@ class SimulatedFarm:
     def _report(self) -> None:
         heard_round = max(self.round_client.machine.heard_round, self.link.unplugged_round)
         self._on_standing(control.FarmStanding(self.site_id, bool(self.link.to_owner), heard_round))
+
+
+def _caps_in(own: RoundInputs) -> tuple[object, ...]:
+    """A farm's caps, without its parts of them, which rest on what the owner has stored."""
+    times = [span[:2] for each in own.charge_limits or () for span in each.spans]
+    spans = [each.spans for each in own.site_limits or ()]
+    return own.cap_kw, own.later_caps, own.branch_caps, own.export_caps, spans, times

@@ -88,9 +88,12 @@ class CapChange(Struct, frozen=True):
         """What it caps on its feeder: the direction, the branch and the site."""
         return self.direction, self.branch_id, self.site_id
 
-    def covers(self, site: Site) -> bool:
+    def covers(self, feeder: Feeder, site: Site) -> bool:
         """Whether a site of its feeder is under it."""
-        return self.site_id in ("", site.site_id) and self.branch_id in ("", site.branch_id)
+        return self.site_id in ("", site.site_id) and self.branch_id in (
+            "",
+            *feeder.tree.path(site.branch_id),
+        )
 
 
 class FleetSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -171,7 +174,11 @@ class Fleet:
     def caps_over(self, site_id: str) -> list[CapChange]:
         """The temporary caps that a site is under."""
         feeder_id, site = self.feeder_of(site_id).feeder_id, self.site(site_id)
-        return [cap for cap in self.caps if cap.feeder_id == feeder_id and cap.covers(site)]
+        return [
+            cap
+            for cap in self.caps
+            if cap.feeder_id == feeder_id and cap.covers(self.feeder_of(site_id), site)
+        ]
 
     def may_curtail(self, site_id: str) -> bool:
         """Whether a site's inverter is set up to be limited: for a cap, or for export that costs money."""
@@ -181,7 +188,9 @@ class Fleet:
     def is_export_capped(self, site_id: str) -> bool:
         """Whether a site is ever under a cap on export."""
         is_timed = any(cap.direction == "export" for cap in self.caps_over(site_id))
-        return is_timed or self.feeder_of(site_id).export_cap_kw is not None
+        path = (feeder := self.feeder_of(site_id)).tree.path(self.site(site_id).branch_id)
+        above = (each.export_cap_kw for each in feeder.branches if each.branch_id in path)
+        return is_timed or any(kw is not None for kw in (feeder.export_cap_kw, *above))
 
     def money(self, amount: float) -> str:
         """The amount as text, in whole units of the tariff's currency."""

@@ -231,11 +231,14 @@ def _shares(feeder: Feeder, unshared: set[str], loads_kw: Mapping[str, Floats]) 
     while True:
         rest = unshared - settled.keys()
         shares_kw = _split(feeder, rest, loads_kw, sum(settled.values()))
-        by_branch = [_split(feeder.on_branch(branch), rest, loads_kw) for branch in feeder.branches]
-        full = [most for most in by_branch if sum(most.values()) < sum(shares_kw[each] for each in most)]
+        full = []  # each with the part of those shares that it has room for
+        for own in map(feeder.on_branch, feeder.branches):
+            most = _split(own, rest, loads_kw, sum(settled.get(site.site_id, 0.0) for site in own.sites))
+            if (most_kw := sum(most.values())) < (wanted_kw := sum(shares_kw[each] for each in most)):
+                full.append((most_kw / wanted_kw, most))
         if not full:
             return settled | shares_kw
-        settled |= full[0]
+        settled |= min(full, key=lambda each: each[0])[1]
 
 
 def _split(

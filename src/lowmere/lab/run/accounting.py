@@ -239,13 +239,22 @@ class Accounting:
         return Held(feeder_id, name, kw, cap_kw, breached, (kw > cap_kw + SLACK_KW) & ~breached)
 
     def _inner_caps(self, number: int) -> Iterator[tuple[Target, Rows, Floats]]:
-        """The temporary caps on a feeder's single sites, and then those on its branches' export."""
+        """The caps on a feeder's single sites, and then those on its branches' export, from the innermost."""
         feeder = self.fleet.feeders[number]
-        caps = {cap.target: cap for cap in self.fleet.caps if cap.feeder_id == feeder.feeder_id}
-        for target, cap in sorted(caps.items(), key=lambda each: not each[1].site_id):
-            if cap.site_id or (cap.branch_id and cap.direction == "export"):
-                rows = self.rows[number][[cap.covers(site) for site in feeder.sites]]
-                yield target, rows, _caps_kw(self.fleet, feeder.feeder_id, np.inf, self.intervals, target)
+        usual_kw = {cap.target: np.inf for cap in self.fleet.caps if cap.feeder_id == feeder.feeder_id}
+        for branch in feeder.branches:
+            if branch.export_cap_kw is not None:
+                usual_kw["export", branch.branch_id, ""] = branch.export_cap_kw
+        for target in sorted(usual_kw, key=lambda each: (not each[2], -len(feeder.tree.path(each[1])))):
+            direction, branch_id, site_id = target
+            if site_id or (branch_id and direction == "export"):
+                ids = {site_id} if site_id else {site.site_id for site in feeder.sites_under(branch_id)}
+                rows = self.rows[number][[site.site_id in ids for site in feeder.sites]]
+                yield (
+                    target,
+                    rows,
+                    _caps_kw(self.fleet, feeder.feeder_id, usual_kw[target], self.intervals, target),
+                )
 
     def _inner_export_caps(self, number: int) -> list[tuple[Rows, Floats]]:
         return [(rows, kw) for (direction, *_), rows, kw in self._inner_caps(number) if direction == "export"]

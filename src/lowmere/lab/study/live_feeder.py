@@ -61,9 +61,9 @@ class LiveFeeder:
         self._on_branches = {
             branch.branch_id: (
                 SimulatedMeters(feeder, faults, load, branch),
-                np.equal(feeder.sections, section),
+                np.array([branch.branch_id in feeder.tree.path(site.branch_id) for site in self.sites]),
             )
-            for section, branch in enumerate(feeder.branches, 1)
+            for branch in feeder.summed_branches
             if branch.meters
         }
         places = {

@@ -26,12 +26,15 @@ class CheckSettings(Struct, frozen=True):
 
 
 class ListedBranch(Struct, frozen=True):
-    """A branch, with its nominal cap and how many sites are on it."""
+    """A branch, with its nominal cap and how many sites are under it."""
 
     branch_id: str
     cap_kw: float
     firm_cap_kw: float
     sites: int
+    parent_id: str = ""  # of the branch that it lies inside
+    export_cap_kw: float | None = None
+    is_summed: bool = True  # If not, nothing measures it, and its farms hold its cap by themselves.
 
 
 class ListedConstraints(Struct, frozen=True):

@@ -65,7 +65,9 @@ class InvitationTerms(Struct, frozen=True):
     def of(cls, feeder: Feeder, round_s: float) -> "InvitationTerms":
         """A feeder's terms."""
         cap_kw = feeder.smallest_cap_kw
-        branches = (each.branch_id for each in feeder.branches if each.cap_kw == cap_kw < feeder.cap_kw)
+        branches = (
+            each.branch_id for each in feeder.summed_branches if each.cap_kw == cap_kw < feeder.cap_kw
+        )
         return cls(cap_kw, round_s, next(branches, ""))
 
 

@@ -101,6 +101,8 @@ async def _add_to_branch(
     name, enrolments = added.branch_id, meters.enrolments | {meter_id: added}
     if all(branch.branch_id != name for branch in feeder.branches):
         raise NotFound(f"feeder {feeder.feeder_id} has no branch {name[:80]}")
+    if name not in feeder.tree.summed:
+        raise Conflict(f"branch {name} has no sum for a meter to check, and a reading would expose its farms")
     what = AuditEvent(f"added meter {meter_id} to branch {name} of feeder {feeder.feeder_id}")
     await call.commit(what, meters.put({meter_id: added}), put_roster(_counting(feeder, enrolments)))
     return MeterAdded(

@@ -107,4 +107,4 @@ def _held_by(new: NewTemporaryCap, feeder: Feeder) -> tuple[Site, ...]:
     """The sites that must hold the cap by themselves, at least while they have no signal."""
     if new.site_id:
         return tuple(site for site in feeder.sites if site.site_id == new.site_id)
-    return tuple(s for s in feeder.sites if new.direction == "export" and new.branch_id in ("", s.branch_id))
+    return feeder.sites_under(new.branch_id) if new.direction == "export" else ()

@@ -13,7 +13,7 @@ from msgspec import Meta
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import interval_verdict
-from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
+from lowmere.core.live.status import EXPORT, IMPORT, constraint_name
 from lowmere.core.protocol.proof import SignedProof, sign_proof
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
@@ -69,8 +69,11 @@ def _caps_of(feeder: Feeder | None) -> list[str]:
     """The names of the constraints that it has besides its import cap."""
     if not feeder:
         return []
-    branches = [ConstraintStatus("branch", each.branch_id, each.cap_kw).name for each in feeder.branches]
-    return branches + [EXPORT] * (feeder.export_cap_kw is not None)
+    names = [constraint_name("branch", each.branch_id) for each in feeder.branches]
+    names += [
+        constraint_name(EXPORT, each.branch_id) for each in feeder.branches if each.export_cap_kw is not None
+    ]
+    return names + [EXPORT] * (feeder.export_cap_kw is not None)
 
 
 def proof_table(

@@ -23,7 +23,7 @@ def unseen_room(feeder: Feeder, state: bytes = b"") -> UnseenRoom | None:
         {label: round(kw, 1) for label, kw in parts_kw.items() if kw},
         round(room.total_kw, 1),
         round(room.total_kw / feeder.cap_kw, 4),
-        least.meters_would_pay and not feeder.branches,  # The sum steers those, with meters or without.
+        least.meters_would_pay and not feeder.tree.summed,  # The sum steers those, with meters or without.
         round(least.total_kw, 1) if least.total_kw < room.total_kw else None,
         round(freeable_kw(room.guard_kw, slack_kw, feeder.response_s), 1),
     )

@@ -109,5 +109,13 @@ class LimitSelector:
         )  # The usual ones must not prolong them.
         if outlook and has_prices and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
+        if (
+            outlook
+            and (opened := self._trust.saved.outlook)
+            and opened.charge_limits
+            and self._trust.saved.revised
+        ):
+            # The owner signals it by what the round opened with, so no revision may raise that.
+            outlook = replace(outlook, charge_limits=(*opened.charge_limits, *(outlook.charge_limits or ())))
         bids = self._trust.saved.bids.get(outcome.round)
         return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)

@@ -8,6 +8,7 @@ from lowmere.core.control.tracking import ControlSample
 from lowmere.core.grid.cap_schedule import lowest_during
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.envelope import summed_path
 from lowmere.core.limits.export import SHARED, needed_share_of, share_of
 from lowmere.core.protocol.farm.state import Clocks
 from lowmere.core.protocol.farm.trust import Trust
@@ -41,7 +42,7 @@ def export_share(
     if not (site.curtails and (can_curtail or site.export_kw)):
         return None
     heard_kw = heard.export_limit_at(*during) if heard else math.inf
-    share = _part_of_the_feeders(trust, heard_kw, can_curtail, interval)
+    share = _part_of_the_feeders(trust, heard, heard_kw, can_curtail, interval)
     own_kw = lowest_during(heard.site_spans(site.site_id, "export") if heard else (), *during)
     if own_kw == math.inf:
         return share
@@ -50,7 +51,7 @@ def export_share(
 
 
 def _part_of_the_feeders(
-    trust: Trust, heard_kw: float, can_curtail: bool, interval: int
+    trust: Trust, heard: RoundInputs | None, heard_kw: float, can_curtail: bool, interval: int
 ) -> ExportShare | None:
     """Its share is 0 under a cap that is lower than the outcome dealt out, as a temporary one is.
 
@@ -62,9 +63,10 @@ def _part_of_the_feeders(
         may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
         return ExportShare() if may_be_capped else None
     limit, export_kw = outcome.limit, site.connection_kw[1]
-    branch_id = site.branch_id if trust.limit else None  # It may have been moved since.
+    path = summed_path(limit, site.branch_id, heard)
+    branch_id = (*path, "")[0] if trust.limit else None  # It may have been moved since.
     share = share_of(limit, site.site_id, branch_id) or 0.0
-    needed_kw = needed_share_of(limit, site.branch_id, interval, share) * export_kw
+    needed_kw = needed_share_of(limit, path, interval, share) * export_kw
     is_unchecked = heard_kw < (math.inf if limit.export_cap_kw is None else limit.export_cap_kw)
     if is_unchecked or trust.rebooted or trust.saved.check_answer[0] > outcome.round + 1:
         return ExportShare(0.0, needed_kw)

@@ -285,6 +285,13 @@ def site_limit_kw(site: Site, outlook: RoundInputs | None, first: int, count: in
     return outlook.site_limit_kw(site.site_id, "import", first, count) if outlook else np.full(count, np.inf)
 
 
+def charge_limit_kw(site: Site, outlook: RoundInputs | None, first: int, count: int) -> Floats:
+    """The highest draw that its charging may cause under branches with no sum; -inf where none."""
+    limits_kw = outlook.charge_limits_kw(first, count) if outlook else {}
+    limit_kw = limits_kw.get(site.site_id, np.full(count, np.inf))
+    return np.where(limit_kw < 0, -np.inf, limit_kw)
+
+
 def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
     """What the control step needs in an interval that has been observed.
 
@@ -304,10 +311,12 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     demand_kw, solar_kw = farm.history.at(interval)
     allowance_kw, limit = float(envelope.allowance_kw[0]), active.current_limit
     awarded_kw = award_kw(site, limit, active.bids, interval, demand_kw - solar_kw) if limit else None
+    measured_kw = bounds.import_kw if limit and has_bid(site, limit, active.bids, interval) else -math.inf
+    most_kw = float(charge_limit_kw(site, active.outlook, interval, 1)[0])
     bounds = bounds._replace(
-        allowance_kw=allowance_kw,
-        award_kw=allowance_kw if awarded_kw is None else float(awarded_kw),
-        measured_kw=bounds.import_kw if limit and has_bid(site, limit, active.bids, interval) else -math.inf,
+        allowance_kw=min(allowance_kw, most_kw),
+        award_kw=min(allowance_kw if awarded_kw is None else float(awarded_kw), most_kw),
+        measured_kw=min(measured_kw, most_kw),
     )
     return StepInputs(targets, bounds, battery)
 
@@ -375,6 +384,7 @@ def _plan_inputs(
         kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
     limit_kw = np.minimum(envelope.planned_limit_kw, site_limit_kw(site, outlook, now, DAY))
+    limit_kw = np.minimum(limit_kw, charge_limit_kw(site, outlook, now, DAY))
     return PlanInputs(tariff[0], export_price, limit_kw, envelope.required_discharge, extra_price)
 
 

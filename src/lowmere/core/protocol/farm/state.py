@@ -37,7 +37,7 @@ class Identity:
 class Saved(Struct, frozen=True):
     """What a farm keeps on disk."""
 
-    FORMAT: ClassVar[int] = 5
+    FORMAT: ClassVar[int] = 6
 
     outcome: SignedOutcome | None = None
     outlook: RoundInputs | None = None  # the prices and caps of the last round that it heard open

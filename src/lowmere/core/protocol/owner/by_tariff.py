@@ -11,7 +11,7 @@ def by_tariff(site_ids: Sequence[str], message: ToFarm) -> list[tuple[Sequence[s
     """The farms of each tariff, with the one message that they all get. One with a limit gets its own."""
     if not isinstance(message, Open | NewRoundInputs):
         return [(site_ids, message)]
-    if not ((outlook := message.outlook).other_tariffs or outlook.site_limits):
+    if not ((outlook := message.outlook).other_tariffs or outlook.site_limits or outlook.charge_limits):
         return [(site_ids, message)]
     everyone, limits = frozenset(site_ids), outlook.limits_by_farm()
     limited = everyone.intersection(limits)
@@ -20,5 +20,5 @@ def by_tariff(site_ids: Sequence[str], message: ToFarm) -> list[tuple[Sequence[s
     return [
         (farms, replace(message, outlook=own.for_farm(farms[0])))
         for group in (everyone.difference(*groups), *groups)
-        if (farms := sorted(group)) and (own := replace(outlook, site_limits=limits.get(farms[0], ())))
+        if (farms := sorted(group)) and (own := outlook.with_limits(limits.get(farms[0], {})))
     ]

@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.branch_parts import for_farms
 from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.protocol.codec import NUMBERS
 from lowmere.core.protocol.messages import (
@@ -132,6 +133,7 @@ class RoundMachine:
     def begin(self, round: int, outlook: RoundInputs, config: RoundConfig) -> None:
         """Note that the clock has reached `round`. An earlier round still running gets no version."""
         if round > self.round:
+            outlook = for_farms(outlook, config.feeder, self._publisher.trusted_state)
             self._coming, self._revised = (round, outlook, config), None
 
     def counted(self, now: float, head: Head) -> None:
@@ -154,6 +156,7 @@ class RoundMachine:
         The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
         """
         was = self._revised[1] if self._revised else self._opened_outlook()
+        outlook = for_farms(outlook, feeder, self._publisher.trusted_state)
         self._revised = feeder, outlook
         self._news.append(CapsInForce(feeder, outlook))
         if outlook != was:

@@ -21,7 +21,7 @@ class RoundConfig:
     site_ids: frozenset[str]  # the installed farms, which are all that a round waits for
     noise_kw: float
     connections: dict[str, GridConnection]  # by farm
-    sections: dict[str, int]  # by installed farm: 0, or the number of its branch
+    sections: dict[str, int]  # by installed farm: as in `Feeder.sections`
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":

@@ -127,7 +127,7 @@ class SecAggSession:
 
     def unsummable(self, failed: frozenset[str]) -> tuple[str, ...]:
         """These farms, those that too few others' readings would hide, and any section left too small."""
-        sections, has_branches = self._config.sections, bool(self._config.feeder.branches)
+        sections, has_branches = self._config.sections, self._config.feeder.section_count > 1
         # Nothing proves that a draw lacks what its farm says it withheld, so a liar could count twice (P7).
         overruled = self.gaps(self.draws.keys() & self._config.feeder.overruled)
         left_out, doubted = set(failed), {site_id for site_id, gaps in overruled.items() if gaps != Gaps()}
@@ -144,7 +144,7 @@ class SecAggSession:
     def leave_out(self, left_out: tuple[str, ...]) -> None:
         """Settle which farms are in the sum."""
         self.left_out, self.passed = left_out, tuple(filterfalse(set(left_out).__contains__, self.sites))
-        if self._config.feeder.branches:
+        if self._config.feeder.section_count > 1:
             self._sections = bytes(self._config.sections[each] for each in self.passed)
         self.partial.ask(self.passed)
 
@@ -235,7 +235,7 @@ class SecAggSession:
         connections += [[]] * (feeder.section_count - len(connections))
         totals = [self._total_of(group) or b"" for group in self.groups]
         summed_kw = reveal(self._context, connections, totals + self.partial.totals())
-        return summed_kw if feeder.branches else summed_kw[0, :]
+        return summed_kw if feeder.section_count > 1 else summed_kw[0, :]
 
     def _total_of(self, group: list[str]) -> bytes | None:
         return agreed_total({each: self._totals[each] for each in self._backers(group) & self._totals.keys()})

@@ -93,9 +93,10 @@ class SumReading(NamedTuple):
         """The farms whose present value the total says nothing of."""
         return self.age > LATE_TICKS
 
-    def of_section(self, section: int, farms: Integers) -> "SumReading":
-        """The reading of one section, whose farms have these places."""
-        total_kw, noise_kw = self.sections_kw[section]
+    def of_sections(self, sections: Sequence[int], farms: Bools) -> "SumReading":
+        """The reading of some sections together, which have these farms."""
+        each_kw = [self.sections_kw[at] for at in sections if at < len(self.sections_kw)]
+        total_kw, noise_kw = sum(kw for kw, _ in each_kw), math.hypot(*(kw for _, kw in each_kw))
         by_farm = self.age[farms], self.least_kw[farms], self.is_beyond[farms]
         doubted, far = (
             None if each is None else each[farms] for each in (self.is_doubted, self.is_far_beyond)

@@ -1,0 +1,131 @@
+"""Branches' caps that farms hold by themselves, with no sum: each on export, and on import the unsummed.
+
+On import, each farm is reserved for as if absent: at its bound, and any one at its connection. With `room`
+as what the cap leaves beyond that, a farm's charging may take its draw up to
+
+    its bound + its part of the room,    or where there is none,    its bound + room
+
+The second fits while the others are at their bounds, so a farm still charges while its own load is low.
+It charges from the grid only by a grant, and is signalled only while the limit that it has heard still holds.
+
+On export, a farm holds its part however long it is cut off. So a part falls at once, but rises only into what
+no farm can still hold. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from lowmere.core.grid.arrays import Bools, pack, slots_from, unpack
+from lowmere.core.grid.cap_schedule import CapSpan
+from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.tariff import ChargeLimit, RoundInputs, SiteLimit
+from lowmere.core.limits.constraint import USED
+from lowmere.core.limits.envelope import ROUNDING
+from lowmere.core.limits.reserve import farm_bounds
+from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.limits.state import CheckState, load_state
+
+
+def export_limit(feeder: Feeder, branch_id: str, spans: Sequence[CapSpan]) -> SiteLimit:
+    """A branch's caps on export, less what nothing can limit, in the parts that its farms are due."""
+    unlimited_kw = replace(feeder, sites=feeder.sites_under(branch_id)).uncurtailed_kw
+    return SiteLimit(
+        tuple(_due_parts(feeder, branch_id).items()), "export", tuple(spans), branch_id, unlimited_kw
+    )
+
+
+def _due_parts(feeder: Feeder, branch_id: str) -> dict[str, float]:
+    """By farm that curtails, in proportion to its export connection."""
+    sites = (site for site in feeder.sites_under(branch_id) if site.installed and site.curtails)
+    each_kw = {site.site_id: kw for site in sites if (kw := site.connection_kw[1])}
+    whole_kw = sum(each_kw.values())
+    return {site_id: kw / whole_kw for site_id, kw in each_kw.items()}
+
+
+def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> RoundInputs:
+    """The operator's caps as farms are to hear them, given the check's state after the last round."""
+    if not feeder.branches:
+        return outlook
+    state, summed = load_state(merge_state), feeder.tree.summed
+    site_limits = (
+        each._replace(parts=_within(each.parts, state.export_parts.get(each.branch_id, {})))
+        if each.branch_id
+        else each
+        for each in outlook.site_limits or ()
+    )
+    return replace(
+        outlook,
+        site_limits=tuple(site_limits) or UNSET,
+        charge_limits=tuple(_charge_limits(outlook, feeder, state)) or UNSET,
+        branches=tuple(each for each in outlook.branches if each[0] in summed),
+        branch_caps=tuple(each for each in outlook.branch_caps if each[0] in summed),
+        stepped_caps=tuple(each for each in outlook.stepped_caps or () if each[0] in ("", *summed)) or UNSET,
+        parents=tuple((b.branch_id, b.parent_id) for b in feeder.summed_branches if b.parent_id) or UNSET,
+    )
+
+
+def _within(parts: Collection[tuple[str, float]], held: Mapping[str, float]) -> tuple[tuple[str, float], ...]:
+    return tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in parts)
+
+
+def _charge_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[ChargeLimit]:
+    if not (unsummed := [each for each in feeder.branches if each.branch_id not in feeder.tree.summed]):
+        return
+    farms, spans = farm_bounds(feeder, state), dict[str, list[CapSpan]]()
+    rows = {site_id: row for row, site_id in enumerate(farms.site_ids)}
+    # Until a farm has heard such a limit, it may hold a fallback allowance.
+    has_heard = [site_id in state.charge_limits for site_id in rows]
+    bounds_kw = np.where(has_heard, farms.peak_kw + farms.beyond_kw, farms.bound_kw.max(1))
+    for branch_id, span in outlook.branch_caps:
+        spans.setdefault(branch_id, []).append(span)
+    for branch in unsummed:
+        name, own, usable = branch.branch_id, feeder.on_branch(branch), USED / (1 + feeder.losses)
+        if not (ids := [site.site_id for site in own.installed_sites]):
+            continue
+        members = [rows[site_id] for site_id in ids]
+        bound_kw, kwh = bounds_kw[members], farms.battery_kwh[members]
+        one_kw = (farms.import_kw[members] - bound_kw).max(initial=0)
+        reserved_kw = float(bound_kw.sum() + one_kw + own.uninstalled_kw)
+        yield ChargeLimit(
+            name,
+            feeder.tree.nearest_summed(name),
+            usable * branch.cap_kw - reserved_kw,
+            tuple((start, end, usable * kw - reserved_kw) for start, end, kw in spans.get(name, ())),
+            tuple(zip(ids, bound_kw.tolist(), (kwh / max(kwh.sum(), 1e-9)).tolist(), strict=True)),
+        )
+
+
+def once_heard(state: CheckState, feeder: Feeder, outlook: RoundInputs, heard: Collection[str]) -> CheckState:
+    """The state once these farms have surely heard a round's outlook."""
+    export_parts = {}
+    for name in (branch.branch_id for branch in feeder.branches):
+        due, last = _due_parts(feeder, name), state.export_parts.get(name, {})
+        held = {i: min(last.get(i, 0.0), part if i in heard else 1.0) for i, part in due.items()}
+        rises = {site_id: max(part - held[site_id], 0.0) for site_id, part in due.items()}
+        fits = min(max(1 + ROUNDING - sum(held.values()), 0.0) / max(sum(rises.values()), ROUNDING), 1.0)
+        export_parts[name] = {site_id: held[site_id] + fits * rise for site_id, rise in rises.items()}
+    told_kw = outlook.charge_limits_kw(outlook.now, BID_SPAN)
+    told = {i: pack(kw) * (i in heard) for i, kw in told_kw.items() if i in heard or i in state.charge_limits}
+    return replace(state, export_parts=export_parts, charge_limits=told, charge_limits_from=outlook.now)
+
+
+def may_be_signalled(feeder: Feeder, merge_state: bytes, outlook: RoundInputs) -> Bools:
+    """Slot x installed farm: whether no limit that it is known to hold is above the one in force.
+
+    A grant outlasts its signal, so that goes for the next slot too.
+    """
+    may = np.ones((DAY, len(feeder.installed_sites)), bool)
+    if outlook.charge_limits:
+        state = load_state(merge_state)
+        first = state.charge_limits_from
+        limits_kw, slots = outlook.charge_limits_kw(first, BID_SPAN), slots_from(first)[: BID_SPAN - 1]
+        for column, site in enumerate(feeder.installed_sites):
+            if (limit_kw := limits_kw.get(site.site_id)) is not None:
+                may[:, column] = False
+                if told := state.charge_limits.get(site.site_id):
+                    holds = unpack(told).clip(0) <= unpack(pack(limit_kw)).clip(0)
+                    may[slots, column] = holds[:-1] & holds[1:]
+    return may
