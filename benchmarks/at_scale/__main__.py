@@ -26,7 +26,7 @@ from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.protocol.settings import Timings
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
-from lowmere.replica.ownership.placement import deadline_delays_s
+from lowmere.replica.ownership.placement import round_delays
 from lowmere.runtime.files import raise_open_file_limit
 from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 
@@ -105,7 +105,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
     whole = min(math.ceil(WHOLE_PART * farms), MOST_WHOLE_FARMS) if given.whole is None else given.whole
     round_s = given.round_s or (3600 if given.light else 120)
     sizes = {feeder_id(number): farms // given.feeders for number in range(given.feeders)}
-    delays_s = deadline_delays_s(sizes, Timings.for_round(round_s).upload_window_s, round_s)
+    delays = round_delays(sizes, Timings.for_round(round_s).upload_window_s, round_s)
     starting_s = STARTING_S_PER_FARM_AND_CORE * farms / given.processes / given.farm_parts
     return Plan(
         farms,
@@ -118,7 +118,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         seed=given.seed,
         whole_farms=min(whole, farms) if given.light else farms,
         warm_s=given.warm_s or COLD_START_S + starting_s + QUIET_S,
-        spread_s=math.ceil(max(delays_s.values())),
+        spread_s=math.ceil(max(each.deadline_s for each in delays.values())),
         history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
         paused=given.pause,

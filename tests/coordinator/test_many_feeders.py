@@ -146,8 +146,24 @@ def test_deadlines_are_spread_even_in_a_round_that_opens_as_its_feeder_is_taken(
         machines = {
             each.feeder_id: each.machine for worker in scene.workers.values() for each in worker.owners()
         }
-        delays_s = [machines[each].deadline_delay_s for each in FEEDER_IDS]
+        delays_s = [machines[each].delays.deadline_s for each in FEEDER_IDS]
         assert delays_s == sorted(delays_s) and (delays_s[0], delays_s[-1]) == (0, 22)
+
+    play(story)
+
+
+def test_a_large_fleets_rounds_begin_in_turn(play, monkeypatch):
+    monkeypatch.setattr("lowmere.replica.ownership.placement.SPREAD_S_PER_FARM", 1.0)  # as in a large fleet
+
+    async def story(scene):
+        machines = [each.machine for worker in scene.workers.values() for each in worker.owners()]
+        for worker in scene.workers.values():
+            worker._clock.set(SETTINGS.epoch_s)
+        await asyncio.sleep(15)
+        opened = [each.delays.opening_s for each in machines if each.round == 1]
+        assert 40 < len(opened) <= 60 and max(opened) < 15
+        await asyncio.sleep(20)
+        assert {machine.round for machine in machines} == {1}
 
     play(story)
 

@@ -8,7 +8,7 @@ from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import read_farm_config
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
-from lowmere.replica.ownership.placement import WorkerId, deadline_delays_s, handover, place, standbys
+from lowmere.replica.ownership.placement import WorkerId, handover, place, round_delays, standbys
 
 WORKER_IDS = [
     WorkerId(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)
@@ -68,6 +68,18 @@ def test_farms_first_connections_are_spread_over_every_worker(tmp_path: Path) ->
         doors.update(config.replicas)
     assert doors.keys() == {f"{name}:{port}" for name in "abc" for port in range(7104, 7108)}
     assert max(doors.values()) <= 30
+
+
+def deadline_delays_s(*arguments):
+    return {feeder: delays.deadline_s for feeder, delays in round_delays(*arguments).items()}
+
+
+def test_a_large_clusters_rounds_open_evenly_over_half_a_window_and_a_small_ones_at_once():
+    delays = round_delays({f"{number:04}": 100 for number in range(1000)}, 60, 3600).values()
+    by_second = Counter(each.opening_s for each in delays)
+    assert sorted(by_second) == list(range(30)) and max(by_second.values()) <= 34
+    assert all(each.opening_s <= each.deadline_s for each in delays)
+    assert round_delays({"a": 900, "b": 900}, 60, 3600)["b"].opening_s == 0
 
 
 def test_feeders_deadlines_follow_each_other_by_size_within_half_an_upload_window():

@@ -11,6 +11,7 @@ from lowmere.core.protocol.messages import (
     KeyExchange,
     MaskedShare,
     MaskTotal,
+    Open,
     Query,
     Receipt,
     Rejected,
@@ -18,6 +19,7 @@ from lowmere.core.protocol.messages import (
     Unmask,
     Update,
 )
+from lowmere.core.protocol.owner.round_config import RoundDelays
 from lowmere.core.protocol.records import (
     Accepted,
     Attempted,
@@ -65,6 +67,15 @@ def test_a_bad_update_is_answered_and_counted_and_changes_nothing(extra, reason)
     assert [answer.reason for answer in of_type(world.heard[ONE], Rejected)] == [reason]
     assert evidence.rejected == {reason: 1}
     assert (evidence.policy, evidence.weights) == (clean.policy, clean.weights)
+
+
+def test_a_round_that_opens_late_keeps_its_deadline_and_tells_farms_when_the_next_opens():
+    world = World()
+    world.owner.delays = RoundDelays(opening_s=20, deadline_s=50)
+    world.play(1)
+    opened, settings = of_type(next(iter(world.heard.values())), Open)[0], world.owner.config.settings
+    assert opened.seconds_left == pytest.approx(settings.timings.upload_window_s + 30)
+    assert opened.next_round_s == settings.start_of(2) + 20
 
 
 def test_a_late_update_is_dropped_but_its_farm_is_checked():

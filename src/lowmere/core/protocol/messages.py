@@ -205,7 +205,7 @@ class Open(Message, frozen=True):
     round: Number
     base_version: Number
     outlook: RoundInputs
-    next_round_s: float  # on the feeder's clock
+    next_round_s: float  # when the next `Open` is due, on the feeder's clock
     sent_s: float  # on the sender's wall clock
     seconds_left: float | None  # for updates; None once the set is sealed
     wants_proof: bool = False  # The store has only a lone replica's signature of the base version.

@@ -29,7 +29,7 @@ from lowmere.core.protocol.messages import (
 from lowmere.core.protocol.meter_messages import Compare
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
-from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.owner.round_config import RoundConfig, RoundDelays
 from lowmere.core.protocol.relay.messages import FromRelay, LiveFromRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -98,7 +98,7 @@ class Owner:
         self.machine: RoundMachine | None = None
         self.live_loop = FeederLoop()
         self.welcome: Welcome | None = None
-        self.deadline_delay_s = 0.0  # of its rounds, so that feeders are checked in turn
+        self.round_delays = RoundDelays()
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.loaded = asyncio.Event()  # or has given up
@@ -351,7 +351,9 @@ class Owner:
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:
             if not self.clock_check.doubt:
-                await self._clock.sleep_until(machine.config.settings.start_of(machine.round + 1))
+                await self._clock.sleep_until(start_s := machine.config.settings.start_of(machine.round + 1))
+                if (turn_s := start_s + self.round_delays.opening_s - self._clock.now_s()) > 0:
+                    await asyncio.sleep(min(turn_s, self.round_delays.opening_s))
             while self.clock_check.holds_rounds(machine, self.clock_check.read()):
                 await asyncio.sleep(CLOCK_LOOK_S)
             await self._begin(machine)
@@ -381,7 +383,7 @@ class Owner:
         outlook = stored.tariffs.outlook(int(now_s // INTERVAL_S), config.feeder, stored.caps)
         if (round := stored.settings.round_at(now_s)) > machine.round:
             self.roster_sync.note_roster(round, config.feeder)
-        machine.deadline_delay_s = self.deadline_delay_s
+        machine.delays = self.round_delays
         machine.begin(round, outlook, config)
         if self._driver.notices != notices:  # What was read may be older than the revision that it replaced.
             self.notice()

@@ -7,6 +7,7 @@ from types import MappingProxyType
 from msgspec import Struct
 
 from lowmere.core.protocol.messages import LONGEST_REDIAL_S
+from lowmere.core.protocol.owner.round_config import RoundDelays
 
 # A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
@@ -143,18 +144,20 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
     return load
 
 
-def deadline_delays_s(sizes: Mapping[str, int], upload_window_s: float, round_s: float) -> dict[str, float]:
-    """How much later than the first feeder's each one's uploads are due.
+def round_delays(sizes: Mapping[str, int], upload_window_s: float, round_s: float) -> dict[str, RoundDelays]:
+    """Each feeder's turn. All openings at once would fill the replicas' links, and cost the store its quorum.
 
-    Farms ahead of it delay it by at most half a window, and groups of feeders by at most a sixth of a round.
+    Farms ahead of a feeder delay both its opening and its deadline, by at most half a window. Groups of
+    feeders delay only its deadline, by at most a sixth of a round.
     """
     per_farm_s = min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
     per_group_s = min(SPREAD_S_PER_GROUP, round_s / 6 / max(len(sizes) // GROUP_FEEDERS, 1))
-    delays_s, farms_ahead = {}, 0
+    delays, farms_ahead = {}, 0
     for ahead, feeder in enumerate(sorted(sizes)):
-        delays_s[feeder] = max(farms_ahead * per_farm_s, ahead // GROUP_FEEDERS * per_group_s)
+        by_farms_s = farms_ahead * per_farm_s
+        delays[feeder] = RoundDelays(by_farms_s // 1, max(by_farms_s, ahead // GROUP_FEEDERS * per_group_s))
         farms_ahead += sizes[feeder]
-    return delays_s
+    return delays
 
 
 def redial_within_s(farms: int, patience_s: float) -> float:

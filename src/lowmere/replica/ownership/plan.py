@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
+from lowmere.core.protocol.owner.round_config import RoundDelays
 from lowmere.replica.ownership import placement
 from lowmere.replica.ownership.heartbeat import DEAD_AFTER_BEATS, ClusterView
 from lowmere.replica.ownership.placement import WorkerId
@@ -111,7 +112,7 @@ class Planner:
     def __init__(self, me: WorkerId) -> None:
         self._me, self._calm = me, Calm()
         self._settled: object = None  # what it last decided to do nothing about
-        self._delays: tuple[object, dict[str, float]] = None, {}
+        self._delays: tuple[object, dict[str, RoundDelays]] = None, {}
 
     def actions(self, now_s: float, view: ClusterView, held: Mapping[str, Holding]) -> list[Leave | Assign]:
         """As `decide`. `now_s` is monotonic."""
@@ -123,10 +124,10 @@ class Planner:
         self._settled = None if actions else state
         return actions
 
-    def deadline_delays_s(self, view: ClusterView) -> dict[str, float]:
-        """As `placement.deadline_delays_s`."""
+    def round_delays(self, view: ClusterView) -> dict[str, RoundDelays]:
+        """As `placement.round_delays`."""
         if (basis := (view.sizes, view.timings.upload_window_s, view.settings.round_s)) != self._delays[0]:
-            self._delays = basis, placement.deadline_delays_s(*basis)
+            self._delays = basis, placement.round_delays(*basis)
         return self._delays[1]
 
 

@@ -281,14 +281,14 @@ class Worker:
         timings, names = view.timings, {replica.name for replica in self._own.replicas.replicas}
         # A removed replica's heartbeats stay.
         addresses = placement.addresses(each for each in view.missed if each.replica in names)
-        delays_s = self._planner.deadline_delays_s(view)
+        delays = self._planner.round_delays(view)
         redial_s = placement.redial_within_s(sum(view.sizes.values()), timings.patience_s)
         for owner in owners:
             owner.is_upgraded = view.is_upgraded
             owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
             clock = owner.clock_check
             owner.live_loop.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
-            owner.deadline_delay_s = delays_s.get(owner.feeder_id, 0.0)
+            owner.round_delays = delays.get(owner.feeder_id, owner.round_delays)
             if machine := owner.machine:
                 machine.are_redials_paced = redial_s > 0
 

@@ -44,7 +44,7 @@ from lowmere.core.protocol.owner.phases import (
     phase_at_takeover,
 )
 from lowmere.core.protocol.owner.publisher import Publisher
-from lowmere.core.protocol.owner.round_config import RoundConfig
+from lowmere.core.protocol.owner.round_config import RoundConfig, RoundDelays
 from lowmere.core.protocol.owner.secagg_session import SecAggSession
 from lowmere.core.protocol.owner.uploads import Uploads
 from lowmere.core.protocol.records import (
@@ -107,7 +107,7 @@ class RoundMachine:
             self._report_check()
         self._progress = Progress(phase_at_takeover(self._log, self._publisher.round))
         seen = [site for log in self.logs for site in (*log.contributions, *log.summed)]
-        self.deadline_delay_s = 0.0  # lengthens the upload window, so that feeders are checked in turn
+        self.delays = RoundDelays()  # so that feeders take turns. Call `begin` that much after the start.
         self.are_redials_paced = False  # Then a farm that has uploaded may stay away until near the deadline.
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._attempts = Attempts(config, self.participants, self._progress, self._outbox, self._timer)
@@ -313,7 +313,7 @@ class RoundMachine:
         round, outlook, self.config = self._coming
         self._attempts.config = self.config
         settings = self.config.settings
-        deadline_s = now + settings.timings.upload_window_s + self.deadline_delay_s
+        deadline_s = now + settings.timings.upload_window_s + self.delays.deadline_s - self.delays.opening_s
         base_version = self._publisher.version
         return Opened(round, base_version, settings.start_of(round), settings.round_s, outlook, deadline_s)
 
@@ -388,7 +388,8 @@ class RoundMachine:
     def _announcement(self, now: float, log: RoundLog) -> Open:
         opened = log.opened
         left_s = None if log.sealed else max(opened.deadline_s - now, 0.0)
-        next_round_s, wants_proof = opened.start_s + opened.length_s, self._publisher.lacks_proof
+        next_round_s = opened.start_s + opened.length_s + self.delays.opening_s
+        wants_proof = self._publisher.lacks_proof
         return Open(opened.round, opened.base_version, opened.outlook, next_round_s, now, left_s, wants_proof)
 
     def _bring_up_to_date(self, now: float, site_ids: list[str]) -> None:

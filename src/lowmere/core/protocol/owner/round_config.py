@@ -1,6 +1,7 @@
 """What the operator has set for a feeder, and what follows from it. It changes only between rounds."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -9,6 +10,13 @@ from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.secagg.noise import noise_on
 from lowmere.core.secagg.ranges import GridConnection
+
+
+class RoundDelays(NamedTuple):
+    """How much later than the first feeder's a feeder's rounds open, and their uploads are due."""
+
+    opening_s: float = 0.0
+    deadline_s: float = 0.0  # never less than `opening_s`
 
 
 @dataclass(frozen=True)
