@@ -62,6 +62,7 @@ def parse() -> argparse.Namespace:
     planning.add_argument(
         "--warm-s", type=float, help="from the farms' start to the first round; or by the farms"
     )
+    planning.add_argument("--follow-s", type=float, default=0.0, help="end this long into the last round")
     planning.add_argument("--history-days", type=int, default=MONTH_DAYS, help="that the store begins with")
     planning.add_argument("--unreliable", type=float, default=0.05, help="late, and as many reconnecting")
     planning.add_argument("--silent", type=float, default=0.005, help="connected, but not answering checks")
@@ -124,6 +125,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         paused=given.pause,
         has_operator=given.operator,
         starting_s=starting_s,
+        follow_s=given.follow_s,
     )
 
 

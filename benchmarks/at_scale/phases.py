@@ -35,6 +35,7 @@ def print_phases(figures: Figures) -> None:
     for name in "Check", "MaskedShare", "Query", "Unmask", "SignedOutcome":
         step(name, opened_s, due_s)
     _print_waits("saved", figures.turnaround_s(round))
+    _print_waits("as announced", figures.saved_s(round) - figures.due_s(round, "opened"))
     if run.has_failure:
         print("from the failure")
         _print_waits("signalled", figures.signalled_s(run.pause_s[0]) - run.pause_s[0])

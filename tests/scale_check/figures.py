@@ -38,6 +38,7 @@ class Figures:
         )
         gaps_s, has_lapsed = self.gaps(*span_s)
         waits_s = np.concatenate([self.turnaround_s(round) for round in rounds])
+        announced_s = np.concatenate([self.saved_s(round) - self.due_s(round, "opened") for round in rounds])
         is_caught = np.concatenate([self.due_s(round) <= run.pause_s[0] + CAUGHT_S for round in rounds])
         is_caught &= run.has_failure
         finite_s = waits_s.clip(max=plan.round_s)  # The next chance is a whole round later.
@@ -55,6 +56,7 @@ class Figures:
             "away_share": 1 - len(gaps_s) / self.has_battery.sum(),
             "turnaround_p50_s": quantile(finite_s, 0.5),
             "turnaround_p99_s": quantile(finite_s, 0.99),
+            "announced_turnaround_p99_s": quantile(announced_s.clip(max=plan.round_s), 0.99),
             "caught_turnaround_p99_s": quantile(finite_s[is_caught], 0.99),
             "uncaught_turnaround_p99_s": quantile(finite_s[~is_caught], 0.99),
             "caught_share": is_caught.mean(),
@@ -119,10 +121,13 @@ class Figures:
         rows = self.messages(name)
         return self._by_farm(where(rows, rows["at_s"] >= after_s), "at_s", np.inf)
 
-    def due_s(self, round: int) -> np.ndarray:
-        """Each farm's deadline: its feeder's earliest, since a new owner may set a later one."""
+    def due_s(self, round: int, *tables: str) -> np.ndarray:
+        """Each farm's deadline: its feeder's earliest, since a new owner may set a later one.
+
+        In the table `rounds` that is the last upload, if all came early. In `opened` it is as announced.
+        """
         due_s = np.full(self.run.plan.feeders, np.inf)
-        for table in self.tables["opened"], self.tables["rounds"]:
+        for table in map(self.tables.__getitem__, tables or ("opened", "rounds")):
             rows = where(table, table["round"] == round)
             np.minimum.at(due_s, rows["feeder"].astype(int), rows["due_s"])
         first_s = self.run.settings.start_of(round) + self.run.settings.timings.upload_window_s
@@ -130,8 +135,12 @@ class Figures:
 
     def turnaround_s(self, round: int) -> np.ndarray:
         """From its deadline until a farm had saved the round's version; infinite if it never did."""
+        return self.saved_s(round) - self.due_s(round)
+
+    def saved_s(self, round: int) -> np.ndarray:
+        """When each farm had saved the round's version; infinite if it never did."""
         saved = self.tables["saved"]
-        return self._by_farm(where(saved, saved["version"] == round), "at_s", np.inf) - self.due_s(round)
+        return self._by_farm(where(saved, saved["version"] == round), "at_s", np.inf)
 
     def decided(self, round: int) -> Columns:
         """The store's row for each feeder that ended this round."""

@@ -41,6 +41,7 @@ class Plan(msgspec.Struct, frozen=True):
     paused: int = 0  # how many replicas stand still: see `Run.pause_s`
     has_operator: bool = False
     starting_s: float = 0.0  # over which farms start, since each process must do the handshakes of thousands
+    follow_s: float = 0.0  # for which the last round is followed, if not to its end
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")
@@ -66,7 +67,7 @@ class Run:
         self.has_failure = bool(plan.paused or failed_s)
         # The last round is followed only until its latest feeder's check must have ended.
         last_s = timings.upload_window_s + plan.spread_s + timings.check_window_s
-        self.end_s = self.settings.start_of(self.rounds[-1]) + min(last_s, plan.round_s)
+        self.end_s = self.settings.start_of(self.rounds[-1]) + min(plan.follow_s or last_s, plan.round_s)
 
     @property
     def samples_s(self) -> range:
