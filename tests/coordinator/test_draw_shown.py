@@ -14,7 +14,7 @@ from lowmere.core.live.means import IntervalMeans, MeasuredInterval
 from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, LoopState
 from lowmere.core.live.status import IMPORT, ConstraintStatus, LiveStatus
 from lowmere.replica.monitoring.diagnosis import find_alarms, for_viewers
-from lowmere.replica.monitoring.draw_records import live_draw
+from lowmere.replica.monitoring.draw_records import RecordedDraws
 from lowmere.replica.monitoring.health import FeederHealth, Health, OrdersInForce
 from lowmere.replica.monitoring.metrics import exposition
 from lowmere.replica.monitoring.roster_room import unseen_room
@@ -57,7 +57,7 @@ def feeder(last_mean_kw: float = 1000.0, **changes) -> FeederHealth:
     }
     state = LoopState({IMPORT: ConstraintState(ConstraintLog(IntervalMeans(means)))})
     loop, now_s = Handover(replace(status, constraints=(own,)), state), 900 * NOW + 60
-    live = live_draw(DrawRecord(1, 25, 0.0, now_s, loop, ()), 1, 0.0, now_s, CAP_KW)
+    live = RecordedDraws(DrawRecord(1, 25, 0.0, now_s, loop, ())).live(1, 0.0, now_s, CAP_KW)
     orders = OrdersInForce(False, False, None)
     counts = dict.fromkeys(("refusals", "late", "silent", "in_fallback", "other_software"), 0)
     quiet = {"overdue": False, "last": None, "progress": None, "reports": ReportCounts(), **counts}
@@ -190,7 +190,7 @@ def test_a_reading_under_the_cap_after_a_surge_is_not_shown_as_good_news():
     hold(case, 5000, 60)
     hold(case, 890, 120)
     record = DrawRecord(1, 25, 0.0, case.now_s, case.loop.handover(case.now_s), ())
-    shown = replace(feeder(), live=live_draw(record, 1, 0.0, case.now_s, 1000.0))
+    shown = replace(feeder(), live=RecordedDraws(record).live(1, 0.0, case.now_s, 1000.0))
     words = "MAY BE OVER the cap in this quarter-hour's mean (2341 kW so far, heading for 1167 kW)"
     assert words in next(_draw_lines(shown.live, False))
     assert alarms_of(shown).keys() == {"over_cap"} and alarms_of(shown) == alarms_of(for_viewers(shown))
@@ -205,7 +205,7 @@ def test_status_says_why_charging_waits_after_an_outage():
     for seconds, is_waiting in (60, True), (440, False):
         model.run(seconds)
         record = DrawRecord(1, 25, 0.0, model.now_s, model.live.handover(model.now_s), ())
-        shown = replace(feeder(), live=live_draw(record, 1, 0.0, model.now_s, 1000.0))
+        shown = replace(feeder(), live=RecordedDraws(record).live(1, 0.0, model.now_s, 1000.0))
         for each in shown, for_viewers(shown):
             said = " ".join(_draw_lines(each.live, False))
             assert ("charging waits: 420 s of this quarter-hour were not measured" in said) == is_waiting
@@ -217,5 +217,5 @@ def test_export_with_no_cap_of_its_own_is_a_breach_by_the_same_rule_as_import(co
         means = {NOW - 1: MeasuredInterval(covered_s, kw, CAP_KW, kw, kw, -2 * CAP_KW, 2 * CAP_KW)}
         state = LoopState({IMPORT: ConstraintState(ConstraintLog(IntervalMeans(means)))})
         record = DrawRecord(1, 25, 0.0, now_s := 900 * NOW + 60, Handover(STATUS, state), ())
-        live = live_draw(record, 1, 0.0, now_s, CAP_KW)
+        live = RecordedDraws(record).live(1, 0.0, now_s, CAP_KW)
         assert (len(live.breaches), len(live.export_breaches)) == (is_breach * (kw > 0), is_breach * (kw < 0))

@@ -59,9 +59,9 @@ async def rig(tmp_path):
     return rig
 
 
-def signed(rig, key=KEY, feeder_id="feeder", fence=FENCE, age_s=0.0, **fields):
+def signed(rig, key=KEY, feeder_id="feeder", fence=FENCE, age_s=0.0, binding=None, **fields):
     return sign_signal(
-        feeder_id, signal_of(ALL._replace(**fields), fence, rig.time_s - age_s + OWNER_AHEAD_S), key
+        feeder_id, signal_of(ALL._replace(**fields), fence, rig.time_s - age_s + OWNER_AHEAD_S, binding), key
     )
 
 

@@ -68,7 +68,7 @@ def test_the_page_keeps_still_under_a_click_but_not_under_a_press_that_lasts(pag
         assert page.locator("#caps").is_visible()
 
         page.keyboard.press("Escape")
-        page.route("**/api/v1/status", lambda route: route.abort())
+        page.route("**/api/v1/status*", lambda route: route.abort())
         page.mouse.down()
         page.clock.run_for(3000)
         expect(page.locator("#banner")).to_contain_text("does not answer")

@@ -121,7 +121,7 @@ def test_the_dialog_ends_a_cap_when_asked_and_drops_its_last_answer_while_the_re
         page.get_by_label("Cap, in kW").fill("500")
         page.get_by_role("button", name="Set the cap").click()
         answer = page.locator("#cap-answer")
-        expect(answer).to_contain_text(re.compile("500 kW.* until 2024-10-05 01:15 Pacific/Auckland"))
+        expect(answer).to_contain_text(re.compile("500 kW.* until 2024-10-05 01:10 Pacific/Auckland"))
 
         page.route("**/api/v1/revision", lambda route: None)
         page.get_by_label("Cap, in kW").fill("400")

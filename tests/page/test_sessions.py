@@ -127,7 +127,7 @@ def test_the_page_stays_with_a_replica_that_recovers_just_after_the_others(page,
 
     with simulated_replica(tmp_path, FEEDER) as replica:
         is_down = False
-        page.route("**/api/v1/status", status)
+        page.route("**/api/v1/status*", status)
         page.route("**/b/readyz", lambda route: route.fulfill(body="ok"))
         page.route("**/b/", lambda route: route.fulfill(body="the other replica", content_type="text/html"))
         page.add_init_script(NOTE_WAITS)

@@ -77,7 +77,8 @@ def test_a_breach_names_its_branch_and_how_sure_it_is_and_no_other_feeder_hides_
         expect(safety).to_contain_text(re.compile(figures))
         expect(safety).to_contain_text("The whole feeder: At 5% of the cap now")
 
-        expect(page.locator("#live")).to_contain_text("Branch hill may be over its cap")
+        hill = page.locator("#limits li", has_text="hill")
+        expect(hill).to_contain_text("May be over its cap")
 
         entries = page.locator("#feeders a")
         expect(entries.first).to_contain_text(re.compile("yew.*Cap of branch hill breached"))
@@ -87,12 +88,12 @@ def test_a_breach_names_its_branch_and_how_sure_it_is_and_no_other_feeder_hides_
         expect(page.locator("#problems")).to_contain_text("was breached: from 21:00 the measured mean")
         assert "UTC" not in page.inner_text("main")
         for feeder_id, words in (
-            ("yew", "is over its cap"),
-            ("sound", r"(is holding farms back, with .*)?\d+ of 400"),
+            ("yew", r"\d+ of 400 kWOver its cap"),
+            ("sound", r"\d+ of 400 kW(Under its cap|Binds)"),
         ):
             entries.filter(has_text=feeder_id).click()
             expect(page.locator("#heading h2")).to_have_text(feeder_id)
-            expect(page.locator("#live")).to_contain_text(re.compile(f"Branch hill ?{words}"))
+            expect(hill).to_contain_text(re.compile(f"^hill{words}"))
 
 
 def test_a_sum_that_is_below_zero_only_by_its_noise_is_not_called_export(page, tmp_path):

@@ -55,7 +55,7 @@ def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     for own in live.own_limits:
         until = f" until {moment(own.until_s)}" if own.until_s else ""
-        yield f"           the network operator limits this farm's {own.direction} to {own.kw:g} kW{until}"
+        yield f"           {own.in_words}{until}"
     if live.reserve_kwh:
         yield f"           the inverter confirms a reserve of {live.reserve_kwh:g} kWh"
     yield f"  import   {_LIMITS[live.limit.kind]}: {live.limit.why}{_signal(live.limit)}"
@@ -73,6 +73,8 @@ def _now(live: RunningStatus) -> Iterator[str]:
         yield f"           {live.remark}"
     told = f"{'would be told' if live.shadow else 'told'}: {_power(live.setpoint_kw, 0)}"
     yield f"  battery  {_measured(live)}; {told}; {live.stored_kwh:.1f} kWh stored"
+    if live.held_by:
+        yield f"           it asks for {live.asked_kw:.1f} kW, and is held back by {live.held_by}"
     if live.response_s:
         yield f"           it answers a command within {live.response_s} s"
 

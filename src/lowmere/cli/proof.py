@@ -9,6 +9,7 @@ import typer
 from lowmere import operator
 from lowmere.cli.inputs import FeederId
 from lowmere.cli.remote import ApiClient, Json, as_json, show
+from lowmere.runtime.clock import duration_in_words
 
 MOST_LISTED = 20  # excesses, of those in the file
 
@@ -61,5 +62,7 @@ def _lines(found: dict[str, Any]) -> Iterator[str]:
         )
     if (more := len(found["excesses"]) - MOST_LISTED) > 0:
         yield f"  and {more} more, which are in the file"
+    if times := [f"{name} for {duration_in_words(each_s)}" for name, each_s in found["binding_s"].items()]:
+        yield f"Caps that bound, and so held farms back: {', '.join(times)}."
     yield f"Signed by {', '.join(found['signed_by'])}, of the co-op's replica list {found['replica_list']}."
     yield f"{'Countersigned' if found['countersigned'] else 'Not countersigned'} with the co-op's own key."

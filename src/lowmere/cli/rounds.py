@@ -62,6 +62,8 @@ def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
         *(f"  named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
     if found["branches"] and not found["branch_id"]:
+        binding = [f"branch {each['branch_id']}" for each in found["branches"] if each["binds"]]
+        lines.append(f"Tighter than the feeder's own cap: {', '.join(binding) or 'no branch'}.")
         lines.append("Its branches, whose terms --branch shows:")
         lines += [
             f"  {each['branch_id']}{', which BINDS' * each['binds']}: {each['reason']}"

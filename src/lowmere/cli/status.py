@@ -26,7 +26,8 @@ def status(
     api: ApiClient,
     replica: OptionalReplicaToml = None,
     feeder: Annotated[
-        str | None, typer.Option(help="Name this feeder's late, missing and faulty farms.")
+        str | None,
+        typer.Option(help="Show this feeder's tree of limits, and its late, missing and faulty farms."),
     ] = None,
 ) -> None:
     """Say whether rounds are running, and if not, why and what to do.
@@ -150,6 +151,8 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         return
     yield f"draw: {_draw_in_words(now)}"
     yield f"signal: {_signal_in_words(now)}"
+    if binding := [each.name for each in now.caps if each.binds]:
+        yield f"binding now: {', '.join(binding)}"
     for each in now.constraints:
         figure = "a cap" if each.kw is None else f"{max(each.kw, 0):.0f}"
         words = [
@@ -236,8 +239,29 @@ def _signal_in_words(now: "DrawNow") -> str:
     return f"cut {now.cut:.0%}, increment {now.increment_kw:.0f} kW{discharge}"
 
 
+def _tree_lines(detail: "FeederDetail") -> Iterator[str]:
+    now = detail.feeder.live.now if detail.feeder.live else None
+    measured = {each.name: each for each in now.caps} if now else {}
+    for limit in detail.limits:
+        words = [f"{limit.cap_kw:g} kW"]
+        if now and (own := measured.get(limit.name)):
+            flow = "" if own.kw is None else f"{max(own.kw, 0):.0f} of "
+            words = [flow + words[0], "which BINDS" * own.binds, _verdict_in_words(own, now)]
+        elif not limit.is_summed:
+            words.append("not measured, so each farm keeps to its part")
+        notes = [f"{limit.farms} farms"]
+        notes += [f"{limit.limited_sites} with limits of their own"] * bool(limit.limited_sites)
+        notes += (
+            [f"usually {limit.usual_kw:g} kW"] if limit.usual_kw and limit.usual_kw > limit.cap_kw else []
+        )
+        notes += ["it has an ALARM"] * (limit.branch_id in detail.feeder.alarmed_branches)
+        yield f"{'  ' * (limit.depth + 1)}{limit.name}: {', '.join(filter(None, words))} ({'; '.join(notes)})"
+
+
 def _detail_lines(detail: "FeederDetail", is_charging_held: bool) -> Iterator[str]:
     yield from _feeder_lines(detail.feeder, is_charging_held)
+    if len(detail.limits) > 1:
+        yield from ("limits:", *_tree_lines(detail))
     revoked = set(detail.revoked)
     silent = tuple(f"{farm} (revoked)" if farm in revoked else farm for farm in detail.silent)
     for what, farms in ("late", detail.late), ("silent", silent), ("in fallback", detail.in_fallback):

@@ -220,6 +220,8 @@ class FarmApp:
             currency=active.outlook.currency if active.outlook else "",
             refusal=self._refusal(),
             own_limits=own_limits(active.outlook, machine.site.site_id, self._clock.now_s()),
+            asked_kw=loop.request[0],
+            held_by=loop.request[1],
         )
 
     def _reason(self, ceiling_kw: float | None, outlook: RoundInputs | None) -> str:
@@ -240,14 +242,14 @@ class FarmApp:
         if outlook and prices(outlook, self._interval(), 1):
             price = f"{targets.import_price:.3f} {outlook.currency}".strip() + " per kWh"
         grant_kw, load_kw = float(battery.control_state["grant_kw"]), sample.grid_kw - sample.battery_kw
-        limits = command.bounds, command.decision.reason, grant_kw
+        limits = command.bounds, (holder := self.loop.holder).bound, grant_kw
         figures = load_kw, battery.stored_kwh, command.setpoint_kw
         is_refilling, is_shedding = (bool(battery.control_state[i]) for i in ("is_refilling", "is_shedding"))
         flags = is_refilling, not self.round_client.link.owner, is_shedding
         now = Situation(battery.site, targets, *limits, *figures, battery.keeps_full, price, *flags)
         demand_kw, solar_kw = battery.history.at(self._interval())
         measured_kw = None if self._config.shadow else sample.battery_kw
-        is_refused = bool(self._refusal())
+        now, is_refused = now._replace(binding=holder.binding), bool(self._refusal())
         return reason(
             now._replace(mean_load_kw=demand_kw - solar_kw, measured_kw=measured_kw, is_refused=is_refused)
         )

@@ -33,6 +33,7 @@ from lowmere.core.protocol.messages import (
     Update,
 )
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase, SentMessage
+from lowmere.farm.held_back import HeldInterval
 from lowmere.farm.measured import ENOUGH_S, IntervalRecord
 from lowmere.farm.pending import Pending, PendingFile
 from lowmere.farm.repricing import GuessedSaving
@@ -55,6 +56,9 @@ class BufferedWriter:
         self.outlook: RoundInputs | None = None  # whose prices settle the guesses
         self.tariff_id = ""  # of those prices
         self.guesses: list[GuessedSaving] = []  # that no write has taken yet
+        self.held_back: dict[
+            tuple[int, float], HeldInterval
+        ] = {}  # likewise. It is only shown, so may be lost.
         self._database, self._clock = database, clock
         self._entries: dict[tuple[int, float], IntervalRecord] = {}  # by interval and first sample
         self._messages: list[SentMessage] = []
@@ -206,6 +210,7 @@ class BufferedWriter:
             self._tallies.clear()
             entries, messages = list(self._entries.values()), self._messages[:]
             guesses, self.guesses = self.guesses, []
+            held_back, self.held_back = self.held_back, {}
             try:
                 await asyncio.to_thread(
                     self._database.write,
@@ -215,6 +220,7 @@ class BufferedWriter:
                     self.outlook,
                     self._batch,
                     self.tariff_id,
+                    list(held_back.values()),
                 )
             except OSError as error:
                 self.guesses[:0] = guesses[-MOST_UNWRITTEN:]

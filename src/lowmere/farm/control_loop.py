@@ -7,10 +7,11 @@ import math
 
 from lowmere.core.control import tracking
 from lowmere.core.control.checks import DeviceChecks, Devices
-from lowmere.core.control.decide import COMMAND_TIMEOUT_S, Decision, whole_hold_s
+from lowmere.core.control.decide import COMMAND_TIMEOUT_S, Decision, Limit, whole_hold_s
 from lowmere.core.control.health import Condition
 from lowmere.core.control.misreadings import Misreading
 from lowmere.core.control.peak_limit import KEPT_DRAWS
+from lowmere.core.control.step import passes_award
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
@@ -19,6 +20,8 @@ from lowmere.devices.batteries import DeviceSample, ReservingDriver
 from lowmere.devices.units import stored_kwh
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
+from lowmere.farm.held_back import LEAST_SHORT_KW, asked_kw, branch_with_no_room
+from lowmere.farm.reason import Holder
 from lowmere.farm.recording import Recorder
 from lowmere.farm.round_client import RoundClient
 from lowmere.runtime.clock import INTERVAL_S, Clock
@@ -130,6 +133,7 @@ class ControlLoop:
         self._writer.tariff_id = self.battery.site.tariff_id
         if command.is_tracked:
             self._record(sample)
+            self._recorder.note_charging(self._clock.now_s(), sample.battery_kw, *self.request)
         self.remark = "" if command.troubles else sample.trouble or self._remark()
         troubles = await self._send(command.decision) | await self._limit_solar(command) | command.troubles
         self.battery.has_own_programme = self._has_own_programme
@@ -154,6 +158,33 @@ class ControlLoop:
             return self.sample.grid_kw - self.sample.battery_kw
         is_stopped = self._checks.cross_check.false_kw
         return self.sample.grid_kw if is_stopped and math.isfinite(self.sample.grid_kw) else None
+
+    @property
+    def holder(self) -> Holder:
+        """What bounded the battery in the last turn."""
+        bound, bounds, site = self.command.decision.reason, self.command.bounds, self.battery.site
+        signal = self.battery.fresh_signal(self._clock.uptime_s())
+        if bounds and bound in (Limit.DRAW, Limit.CLOSED):
+            limit_kw = bounds.award_kw if signal and signal.releases_awards else bounds.allowance_kw
+            limit_kw = bounds.measured_kw if signal and passes_award.py_func(bounds, signal) else limit_kw
+            heard = self._round_client.machine.limits.active_limits(self._round_client.moment()).outlook
+            interval = int(self._clock.now_s() // INTERVAL_S)
+            if branch_id := branch_with_no_room(heard, site.site_id, interval, limit_kw):
+                return Holder(Limit.GRANT, branch_id)
+        named = self.battery.signal.binding if signal else None
+        return Holder(bound, named if named or site.branch_id else "", lacks_signal=not signal)
+
+    @property
+    def request(self) -> tuple[float, str]:
+        """The kW at which the battery asked to charge in the last turn, and any limit that held it back."""
+        if not self.command.bounds:
+            return 0.0, ""
+        battery, got_kw = self.battery, max(self.command.setpoint_kw, 0.0)
+        figures = battery.stored_kwh, self.sample.grid_kw - self.sample.battery_kw
+        kw = asked_kw(
+            battery.inputs, *figures, battery.control_state["is_refilling"] > 0, self._clock.now_s()
+        )
+        return max(kw, got_kw), self.holder.in_words if kw > got_kw + LEAST_SHORT_KW else ""
 
     @property
     def _has_own_programme(self) -> bool:

@@ -20,6 +20,7 @@ from lowmere.core.grid.history import EQUAL_KW, STUCK
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.errors import UserError
+from lowmere.farm import held_back
 from lowmere.farm.demand_charges import BilledPeak, billed_peaks, draws_kw, note_tariff
 from lowmere.farm.measured import (
     ENOUGH_S,
@@ -112,6 +113,7 @@ class FarmDatabase:
         outlook: RoundInputs | None = None,
         batch: str = "",
         tariff_id: str = "",
+        held: Sequence[held_back.HeldInterval] = (),
     ) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
@@ -133,6 +135,8 @@ class FarmDatabase:
             _prune(database, "overridden", 7 * DAY)
             if outlook:
                 note_tariff(database, outlook)
+            if held:
+                held_back.add_rows(database, held)
             for sent in messages:
                 database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(
@@ -248,6 +252,11 @@ class FarmDatabase:
                 Account(*database.execute(f"{query} AND shadow = ?", [*span, shadow]).fetchone())
                 for span in itertools.pairwise(edges)
             ]
+
+    def held_spans(self, first: int, end: int) -> list[held_back.HeldSpan]:
+        """When a limit held the battery back, from interval `first` until `end`; newest first."""
+        with self._open() as database:
+            return held_back.read_spans(database, first, end)
 
     def messages(self, count: int | None, pending: Iterable[SentMessage] = ()) -> list[SentMessage]:
         """The last `count` sent messages other than pings and tallies, or if None every one; oldest first."""

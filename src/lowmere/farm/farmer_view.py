@@ -9,9 +9,11 @@ from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
+from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S, local_time
 from lowmere.farm.database import Account, FarmDatabase, Total
 from lowmere.farm.demand_charges import BilledPeak
+from lowmere.farm.held_back import HeldSpan
 from lowmere.farm.reason import IDLE_KW, action_of
 from lowmere.farm.status import PlannedStep, RunningStatus
 
@@ -40,6 +42,7 @@ class FarmerView(NamedTuple):
     sent: list[Total]
     problems: list[str]
     peaks: Sequence[BilledPeak] = ()  # this month's demand charges, which `months` includes and `days` don't
+    held_back: Sequence[HeldSpan] = ()  # in the last DAYS, newest first
 
 
 def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> FarmerView:
@@ -51,14 +54,15 @@ def farmer_view(live: RunningStatus, logbook: FarmDatabase, now_s: float) -> Far
         earlier = _months(replace(live, shadow=False), logbook, months) if live.shadow else {}
         figures = _accounts(live, logbook, days), _months(live, logbook, months), earlier, logbook.totals()
         peaks = peaks_of_month(live, logbook, months[-2])
+        held = logbook.held_spans((interval := int(now_s // INTERVAL_S)) - DAYS * DAY, interval)
     except OSError as error:
-        figures, peaks, troubles["logbook"] = ({}, {}, {}, []), [], str(error)
+        figures, peaks, held, troubles["logbook"] = ({}, {}, {}, []), [], [], str(error)
     contact = [_lost_contact(live)] if troubles.pop("link", None) else []
     if live.fallback:
         cause = "" if contact else f", since {live.fallback}"
         contact.append(f"The farm keeps within its fixed share of the feeder for now{cause}.")
     problems = contact + [f"{part}: {words}" for part, words in troubles.items()]
-    return FarmerView(live, now, *figures, problems, peaks)
+    return FarmerView(live, now, *figures, problems, peaks, held)
 
 
 def _lost_contact(live: RunningStatus) -> str:

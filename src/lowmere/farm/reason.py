@@ -13,6 +13,13 @@ IDLE_KW = 0.5
 _NEAR = 0.02  # of the battery's kWh: a level that is this near has been reached
 _FOR_EXPORT = "to keep the feeder's export under its cap"
 _OVER_LIMIT = "the farm's mean draw is over the limit that now applies"
+_LIMITS = {
+    Limit.CLOSED: "the co-op's hourly check, which closed charging",
+    Limit.SITE: "the network operator's limit for this farm",
+    Limit.CONNECTION: "the farm's connection",
+    Limit.DRAW: "the farm's award from the co-op",
+    Limit.GRANT_ENDING: "a late live signal",
+}
 _VERBS = {  # before the battery has followed its setpoint, and after
     "charge": ("Starting to charge", "Charging"),
     "discharge": ("Starting to discharge", "Discharging"),
@@ -39,6 +46,7 @@ class Situation(NamedTuple):
     mean_load_kw: float = 0.0  # in this quarter-hour so far
     measured_kw: float | None = None  # of the battery, which follows its setpoint late; None in shadow mode
     is_refused: bool = False  # It is cut off because the co-op turned it away.
+    binding: str | None = None  # the branch whose cap is the tightest, or "" for the feeder; None if unknown
 
     @property
     def why_cut_off(self) -> str:
@@ -47,7 +55,9 @@ class Situation(NamedTuple):
 
     @property
     def network(self) -> str:
-        """Whose room the live signal shares out. A signal does not say which of two caps binds."""
+        """Whose room is short. Only a fresh signal says which of the caps above the farm that is."""
+        if self.binding is not None:
+            return f"its branch ({self.binding})" if self.binding else "the feeder"
         return f"its branch ({self.site.branch_id}) or the feeder" if self.site.branch_id else "the feeder"
 
     @property
@@ -59,6 +69,24 @@ class Situation(NamedTuple):
     def near_kwh(self) -> float:
         """A difference in charge that is too small to speak of."""
         return _NEAR * self.site.battery.kwh
+
+
+class Holder(NamedTuple):
+    """What bounds a battery. The first two fields are as in a `Situation`."""
+
+    bound: Limit | Condition | None
+    binding: str | None
+    lacks_signal: bool = False
+
+    @property
+    def in_words(self) -> str:
+        """A few, for a table; none if nothing bounds it."""
+        if not isinstance(self.bound, Limit):
+            return "a fault on the farm" if self.bound else ""
+        if self.lacks_signal and self.bound in (Limit.GRANT, Limit.DRAW, Limit.CLOSED):
+            return "the limit for a farm with no live signal"
+        caps = {None: "the cap of its branch or of the feeder", "": "the feeder's cap"}
+        return _LIMITS.get(self.bound) or caps.get(self.binding, f"the cap of branch {self.binding}")
 
 
 def action_of(battery_kw: float, idle_kw: float = IDLE_KW) -> str:

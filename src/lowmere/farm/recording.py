@@ -7,6 +7,7 @@ from lowmere.core.control.planner import Targets
 from lowmere.core.control.tracking import IntervalMean
 from lowmere.core.grid.samples import Sample
 from lowmere.farm.buffered_writer import BufferedWriter
+from lowmere.farm.held_back import HeldBack
 from lowmere.farm.measured import IntervalRecord, PartRecorder
 from lowmere.farm.repricing import GuessedSaving, true_prices
 from lowmere.farm.unproved import UnprovedParts
@@ -18,6 +19,7 @@ class Recorder:
     def __init__(self, writer: BufferedWriter, is_shadow: bool) -> None:
         self._writer, self._is_shadow, self._run = writer, is_shadow, secrets.token_hex(8)
         self._part = PartRecorder()
+        self._held_back = HeldBack()
         self.unproved = UnprovedParts()
 
     def start_after(self, means: IntervalMean) -> None:
@@ -43,6 +45,11 @@ class Recorder:
             self._writer.note(self.unproved.marked(record, self._part.sampled_s, doubts))
             if sample.battery_kw and not self._is_shadow:
                 self._book_saving(each.interval, sample, targets)
+
+    def note_charging(self, now_s: float, battery_kw: float, asked_kw: float, held_by: str) -> None:
+        """Record what the battery got of what it asked for, unless that is make-believe."""
+        if not self._is_shadow and (held := self._held_back.note(now_s, asked_kw, battery_kw, held_by)):
+            self._writer.held_back[held[:2]] = held
 
     def _book_saving(self, interval: int, sample: Sample, targets: Targets) -> None:
         writer = self._writer

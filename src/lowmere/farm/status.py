@@ -12,7 +12,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Literal, get_args
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.grid.cap_schedule import Direction, lowest_by_step_kw
 from lowmere.core.grid.site import DAY
@@ -46,23 +48,37 @@ class ImportLimit(Struct, frozen=True):
 
 
 class OwnLimit(Struct, frozen=True):
-    """A limit that the network operator has set for this farm alone, and that is in force."""
+    """A limit that the network operator has set for this farm, and that is in force."""
 
     direction: Direction
     kw: float
     until_s: float | None  # when it ends or changes; None if not within a week
+    branch_id: str = ""  # if it is the farm's part of that branch's cap
+
+    @property
+    def in_words(self) -> str:
+        """Without its end."""
+        whose = f"the cap of branch {self.branch_id}" if self.branch_id else "the network operator"
+        return f"{whose} limits this farm's {self.direction} to {self.kw:.4g} kW"
 
 
 def own_limits(outlook: RoundInputs | None, site_id: str, now_s: float) -> list[OwnLimit]:
     """The farm's own limits at this time."""
-    limits, (now, past) = [], divmod(step := int(now_s // CAP_STEP_S), CAP_STEPS)
-    for direction in get_args(Direction):
-        spans = outlook.site_spans(site_id, direction) if outlook else ()
-        if (limit_kw := lowest_by_step_kw(spans, now, 7 * DAY)[past:])[0] < math.inf:
-            steps = int((limit_kw != limit_kw[0]).argmax())
-            until_s = (step + steps) * CAP_STEP_S if steps else None
-            limits.append(OwnLimit(direction, float(limit_kw[0]), until_s))
-    return limits
+    found = (_own_limit(outlook, site_id, each, now_s) for each in get_args(Direction) if outlook)
+    return list(filter(None, found))
+
+
+def _own_limit(outlook: RoundInputs, site_id: str, direction: Direction, now_s: float) -> OwnLimit | None:
+    now, past = divmod(step := int(now_s // CAP_STEP_S), CAP_STEPS)
+    limits = outlook.site_limits or ()
+    spans = (replace(outlook, site_limits=(each,)).site_spans(site_id, direction) for each in limits)
+    each_kw = np.array([lowest_by_step_kw(own, now, 7 * DAY)[past:] for own in spans])
+    if not limits or (limit_kw := each_kw.min(0))[0] == math.inf:
+        return None
+    steps, lowest = int((limit_kw != limit_kw[0]).argmax()), limits[int(each_kw[:, 0].argmin())]
+    return OwnLimit(
+        direction, float(limit_kw[0]), (step + steps) * CAP_STEP_S if steps else None, lowest.branch_id
+    )
 
 
 class RunningStatus(Struct, frozen=True):
@@ -96,6 +112,8 @@ class RunningStatus(Struct, frozen=True):
     currency: str = ""
     refusal: str = ""  # why the co-op turned it away, such as that it has been revoked
     own_limits: list[OwnLimit] = []
+    asked_kw: float = 0.0  # the charging that its plan asks for now
+    held_by: str = ""  # the limit that keeps it under that, in words
 
 
 def claim(folder: Path) -> int:

@@ -1,6 +1,7 @@
 """Gathering the replicas' signatures on a month's record, and checking them."""
 
 import csv
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -30,6 +31,7 @@ class ProofSummary(Struct, frozen=True):
     signed_by: list[str]
     countersigned: bool  # with the co-op's own key
     replica_list: int
+    binding_s: dict[str, int]  # for each cap that had no room left at times: for how long
 
 
 class WrittenProof(ProofSummary, frozen=True):
@@ -135,6 +137,9 @@ def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> ProofSummar
     signers, listed = signers_of(table, signed, key)
     rows = list(csv.DictReader(table.decode().splitlines()))
     verdicts = [row["over_cap"] for row in rows]
+    binding_s = Counter[str]()
+    for row in rows:  # A proof of 0.6.0 lacks that column.
+        binding_s[row["constraint"]] += int(row.get("binding_s") or 0)
     return ProofSummary(
         feeder_id=rows[0]["feeder_id"],
         constraints=", ".join(dict.fromkeys(row["constraint"] for row in rows)),
@@ -145,4 +150,5 @@ def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> ProofSummar
         signed_by=signers,
         countersigned=bool(signed.countersignature),
         replica_list=listed.number,
+        binding_s=dict((+binding_s).most_common()),
     )

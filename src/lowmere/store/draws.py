@@ -6,6 +6,7 @@ and a day may then have several values until it is next written.
 
 import hashlib
 from collections.abc import Iterable, Sequence
+from typing import ClassVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
 class RecordedDraw(Struct, frozen=True, array_like=True):
     """One quarter-hour, as `MeasuredInterval` has it. Whole numbers keep a year small."""
 
+    FORMAT: ClassVar[int] = 2
+
     is_metered: bool  # or else it is the farms' live sum
     covered_s: int
     mean_w: int
@@ -32,14 +35,22 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
     below_w: int  # how far the true mean of the whole quarter-hour may be below `mean_w`
     above_w: int
     is_bounded: bool = False  # In an earlier release's records, those two hold only some of the doubts.
+    binding_s: int | None = None  # for which the cap had no room left, as far as one owner saw
 
     @classmethod
-    def of(cls, measured: MeasuredInterval, is_metered: bool) -> "RecordedDraw":
+    def of(cls, measured: MeasuredInterval, is_metered: bool, binding_s: int | None = None) -> "RecordedDraw":
         """The record of an interval that has ended."""
         figures_kw = measured.mean_kw, measured.cap_kw, *measured.proved_bounds
         mean_w, cap_w, least_w, most_w = (round(1000 * kw) for kw in figures_kw)
         return cls(
-            is_metered, round(measured.covered_s), mean_w, cap_w, mean_w - least_w, most_w - mean_w, True
+            is_metered,
+            round(measured.covered_s),
+            mean_w,
+            cap_w,
+            mean_w - least_w,
+            most_w - mean_w,
+            True,
+            binding_s,
         )
 
     @property
@@ -76,13 +87,22 @@ async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequenc
     for day in sorted({interval // DAY for interval, _ in draws}):
         (items,) = await client.read(Get(keys.draws(day), keys.draws(day + 1)))
         known = _merged(each.value for each in items)
-        news = {at: new for at, new in draws.items() if at[0] // DAY == day and _is_news(new, known.get(at))}
+        told = {
+            at: _with_longest_binding(new, known.get(at)) for at, new in draws.items() if at[0] // DAY == day
+        }
+        news = {at: new for at, new in told.items() if _is_news(new, known.get(at))}
         if not news:
             continue
         value = encode(dict(sorted((known | news).items())))
         key = keys.draws(day) + hashlib.sha256(value).hexdigest()[:16]
         gone = [Delete(each.key) for each in items if each.key != key] or await _expired(client, keys, day)
         await client.txn(fence, [Put(key, value), *gone])
+
+
+def _with_longest_binding(new: RecordedDraw, old: RecordedDraw | None) -> RecordedDraw:
+    """A new owner has the last one's means, but not how long each cap bound."""
+    times_s = (each.binding_s for each in (new, old) if each and each.binding_s is not None)
+    return replace(new, binding_s=max(times_s, default=None))
 
 
 def _is_news(new: RecordedDraw, old: RecordedDraw | None) -> bool:

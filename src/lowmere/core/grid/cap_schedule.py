@@ -89,6 +89,11 @@ class CapSchedule(Struct, frozen=True, forbid_unknown_fields=True, cache_hash=Tr
         except ValueError as error:
             raise ValueError(f"`timezone`: {error}") from None
 
+    def kw_in(self, step: int) -> float:
+        """Its cap in one 5-minute step; inf if it has none."""
+        day, into = divmod(step, CAP_STEPS * DAY)
+        return float(_day_of(self, day)[into])
+
     def spans(self, first: int, end: int) -> list[CapSpan]:
         """Its caps from interval `first` up to but not including `end`."""
         if end <= first:

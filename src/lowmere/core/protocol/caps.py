@@ -88,6 +88,15 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
             return self
         return replace(self, start=min(self.announced + 1, now), announced=min(self.announced, now))
 
+    def kw_in(self, step: int) -> float:
+        """Its figure in one 5-minute step; inf if it has none."""
+        if step not in (steps := self.steps):
+            return math.inf
+        if self.schedule:
+            return self.schedule.kw_in(step)
+        kw = self.steps_kw[step - steps.start] if self.steps_kw else self.cap_kw
+        return math.inf if kw is None else kw
+
     def spans(self, first: int, end: int) -> list[CapSpan]:
         """Those of its spans that overlap the intervals from `first` to `end`.
 
@@ -136,8 +145,18 @@ def usual_cap_kw(feeder: Feeder, direction: Direction, branch_id: str, site_id: 
 
 def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
     """The lowest of a feeder's own cap on import and the temporary ones at any time in interval `now`."""
+    steps = range(CAP_STEPS * now, CAP_STEPS * (now + 1))
     own = (cap for cap in _known(caps, now) if cap.target == FEEDERS_IMPORT)
-    return min([cap_kw, *(kw for cap in own for start, _, kw in cap.spans(now, now + 1) if start < now + 1)])
+    return min([cap_kw, *(cap.kw_in(step) for cap in own for step in steps)])
+
+
+def lowest_by_target_kw(step: int, caps: Iterable[TemporaryCap]) -> dict[Target, float]:
+    """The lowest temporary cap on each target that has one in this 5-minute step."""
+    lowest_kw: dict[Target, float] = {}
+    for cap in _known(caps, step // CAP_STEPS):
+        if (kw := cap.kw_in(step)) < lowest_kw.get(cap.target, math.inf):
+            lowest_kw[cap.target] = kw
+    return lowest_kw
 
 
 def with_import_caps(outlook: RoundInputs, caps: Iterable[TemporaryCap], known_at: int) -> RoundInputs:

@@ -30,7 +30,7 @@ _COUNTED_SIGNALS = 16  # the most whose increments a grant still counts
 _PURPOSE = b"lowmere signal"
 
 
-def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
+def signal_of(decision: Decision, fence: int, uptime_s: float, binding: str | None = None) -> Signal:
     """The unsigned signal for a decision that the owner made at this uptime. Rounding only lowers grants."""
     export = math.ceil(decision.export_cut * WHOLE), math.floor(decision.export_increment * WHOLE)
     shed = math.ceil(decision.export_shed * WHOLE)
@@ -45,6 +45,7 @@ def signal_of(decision: Decision, fence: int, uptime_s: float) -> Signal:
         pause_s=math.ceil(decision.pause_s),
         releases_awards=decision.releases_awards,
         export=None if decision.export_cut == NO_LEASE else (*export, shed),
+        binding=binding,
     )
 
 
@@ -54,7 +55,8 @@ def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Sig
 
 
 def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
-    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-1]))
+    named = () if signal.binding is None else (signal.binding,)
+    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-2], *named))
 
 
 class _Sync(NamedTuple):
@@ -70,6 +72,7 @@ class SignalReceiver:
         """`keys` are the listed replicas' signing keys."""
         self._feeder_id, self._keys = feeder_id, list(keys)
         self.held = NO_SIGNAL  # the newest that could be dated; it may have lapsed
+        self.binding: str | None = None  # as in that signal
         self._held_fence = 0
         self._sync: _Sync | None = None
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
@@ -132,7 +135,7 @@ class SignalReceiver:
             return  # An old owner's lapsed signal must not borrow the date of its successor's.
         if signal.fence != self._held_fence:
             self._offsets_s.clear()
-        self._held_fence = signal.fence
+        self._held_fence, self.binding = signal.fence, signal.binding
         self._offsets_s.append(sync.offset_s)
         # After a slower ping, earlier increments seem this much more recent than they are to the owner. The
         # time for which they count is cut to match.

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from lowmere.core.grid.site import MAX_ID_BYTES
 from lowmere.core.protocol.codec import Message
 
 STEPS_PER_S = 64  # of a signal's time
@@ -14,7 +15,7 @@ SignedPart = Annotated[int, Meta(ge=-WHOLE, le=WHOLE)]
 Seconds = Annotated[int, Meta(ge=0, le=86_400)]
 
 
-class Signal(Message, frozen=True, tag="S"):
+class Signal(Message, frozen=True, tag="S", omit_defaults=True):
     """An owner's `Decision`, from which each farm works out its grant. It is never stored.
 
     It names no round: the room that it shares out was measured, and each farm's own outcome bounds its part.
@@ -31,3 +32,6 @@ class Signal(Message, frozen=True, tag="S"):
     releases_awards: bool
     export: tuple[Part, Part, SignedPart] | None = None  # its cut, increment and shed, if it gives a lease
     signature: bytes = b""
+    # The branch whose cap is the tightest on these farms' import, or "" for the feeder. It is only shown.
+    # It is None, and then not signed, on the earlier wire: farms of 0.6.0 could not check its signature.
+    binding: Annotated[str, Meta(max_length=MAX_ID_BYTES)] | None = None

@@ -11,6 +11,7 @@ from lowmere.core.grid.time import local_time
 from lowmere.farm.database import Account
 from lowmere.farm.demand_charges import BilledPeak
 from lowmere.farm.farmer_view import FarmerView, plan_spans
+from lowmere.farm.held_back import HeldSpan
 from lowmere.farm.keep_full import LONGEST_S
 from lowmere.farm.page.sent import SENT_GROUPS
 from lowmere.farm.reason import action_of
@@ -19,6 +20,7 @@ from lowmere.runtime.tables.writing import as_text_cell
 
 FORM_TIME = "%Y-%m-%dT%H:%M"
 SOONEST_END_S = 600  # that the form offers for keep full, so that it is still ahead when the form is sent
+HELD_SHOWN = 6
 _DOING = {"charge": "charging", "discharge": "discharging", "idle": "battery power"}
 
 
@@ -28,6 +30,7 @@ def home(site_id: str, view: FarmerView) -> str:
         "Now": _now(view),
         "Needs attention": "".join(f'<p class="problem">{escape(each)}</p>' for each in view.problems),
         "Keep the battery full": _switch(view),
+        "When it was held back": _held_back(view),
         "The next 24 hours": _plan(view.live),
         "Saving": _saving(view) if view.days else "",
         "What has left the farm": _sent(view) if view.days else "",
@@ -102,7 +105,7 @@ def _document(body: str, head: str = "") -> str:
 
 def _own_limit(own: OwnLimit, zone: str) -> str:
     until = f" until {local_time(own.until_s, zone):%a %H:%M}" if own.until_s else ""
-    return f"<p>The network operator limits this farm's {own.direction} to {own.kw:g} kW{until}.</p>"
+    return f"<p>{escape(own.in_words[0].upper() + own.in_words[1:], quote=False)}{until}.</p>"
 
 
 def _now(view: FarmerView) -> str:
@@ -117,7 +120,27 @@ def _now(view: FarmerView) -> str:
         figures["farm's load" if live.load_kw >= 0 else "spare solar"] = f"{abs(live.load_kw):.1f} kW"
     backup = f"<small>{live.backup_kwh:g} kWh are kept for power cuts.</small>" if live.backup_kwh else ""
     limits = "".join(_own_limit(each, live.timezone) for each in live.own_limits)
+    if live.held_by:
+        asked = f"It asks for {live.asked_kw:.1f} kW, and gets {max(live.setpoint_kw, 0):.1f} kW"
+        limits = f"<p>{asked}. What holds it is {escape(live.held_by)}.</p>{limits}"
     return f'<p class="reason">{escape(live.reason)}</p>{gauge}{_figures(figures)}{backup}{limits}'
+
+
+def _held_back(view: FarmerView) -> str:
+    def row(span: HeldSpan) -> tuple[str, ...]:
+        start, end = (local_time(each, view.live.timezone) for each in span[:2])
+        when = f"{start:%a %H:%M}\u2013{end:%H:%M}<br><small>{escape(span.held_by)}</small>"
+        return when, f"{span.asked_kw:.0f} kW", f"{span.got_kw:.0f} kW"
+
+    if not (rows := list(map(row, view.held_back))):
+        return ""
+    headings = "When, and by what", "Asked", "Got"
+    earlier = f"<details><summary>Earlier this week</summary>{_table(headings, rows[HELD_SHOWN:])}</details>"
+    return (
+        _table(headings, rows[:HELD_SHOWN])
+        + earlier * (len(rows) > HELD_SHOWN)
+        + "<small>Means of charging. It asks again for what it missed, and often gets that later.</small>"
+    )
 
 
 def _switch(view: FarmerView) -> str:

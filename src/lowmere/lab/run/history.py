@@ -21,7 +21,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, ClassVar, cast
 
 from msgspec import Struct
 
@@ -116,6 +116,8 @@ class Heard(Event, frozen=True):
 
 class SignalSeen(Event, frozen=True):
     """A live signal has reached one of this host's farms for the first time. `Stepped` names it by number."""
+
+    FORMAT: ClassVar[int] = 2
 
     now_s: float
     number: int  # begins again when the host does

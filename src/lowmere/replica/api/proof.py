@@ -4,7 +4,7 @@ import asyncio
 import csv
 import io
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import datetime, tzinfo
 from typing import Annotated
 
@@ -23,13 +23,14 @@ from lowmere.runtime.tables.writing import as_text_cell
 from lowmere.store.client import read_record
 from lowmere.store.draws import Draws, RecordedDraw, read_draws
 from lowmere.store.layout import FeederKeys
+from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
 Month = Annotated[str, Meta(pattern=r"^2\d{3}-(0[1-9]|1[0-2])$")]
 COLUMNS = (
     *("feeder_id", "constraint", "start", "measured_by", "measured_s", "draw_kw", "least_kw", "most_kw"),
-    *("cap_kw", "over_cap", "excess_kw", "doubt"),
+    *("cap_kw", "over_cap", "excess_kw", "doubt", "binding_s"),
 )
 OVER_CAP = {"under": "no", "may_be_over": "possibly", "over": "yes", "not_measured": "unknown"}  # by verdict
 RECORDED_WITHIN_S = 60  # of an interval's end
@@ -60,7 +61,9 @@ async def get_proof(
     if not draws:
         raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
     feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)
-    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder))
+    # A majority must sign the same table, and the last release's lacks the last column.
+    columns = COLUMNS if await is_upgraded(call.client) else COLUMNS[:-1]
+    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder), columns)
     signed = sign_proof(table.encode(), read_credentials(call.config))
     return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
 
@@ -77,10 +80,15 @@ def _caps_of(feeder: Feeder | None) -> list[str]:
 
 
 def proof_table(
-    feeder_id: str, intervals: range, draws: Draws, zone: tzinfo | None, caps: Iterable[str] = ()
+    feeder_id: str,
+    intervals: range,
+    draws: Draws,
+    zone: tzinfo | None,
+    caps: Iterable[str] = (),
+    columns: Sequence[str] = COLUMNS,
 ) -> str:
     """One row for each interval and each constraint that has a record or is among `caps`, measured or not."""
-    writer = csv.DictWriter(text := io.StringIO(), COLUMNS)
+    writer = csv.DictWriter(text := io.StringIO(), columns, extrasaction="ignore")
     writer.writeheader()
     names = dict.fromkeys([IMPORT, *sorted({name for _, name in draws}.union(caps))])
     for name, interval in itertools.product(names, intervals):
@@ -104,6 +112,7 @@ def _figures(draw: RecordedDraw | None) -> dict[str, str]:
         "measured_s": str(draw.covered_s),
         "over_cap": OVER_CAP[verdict],
         "doubt": _doubt(draw) if verdict == "may_be_over" else "",
+        "binding_s": "" if draw.binding_s is None else str(draw.binding_s),
     }
 
 

@@ -144,6 +144,7 @@ class Api:
                 tasks.create_task(self._forwarder.run())
                 tasks.create_task(self._logins.keep_copy())
                 tasks.create_task(keep_packed(self._client))
+                tasks.create_task(self._monitor.keep_up())
                 tasks.create_task(keep_notes(self._config, self._monitor))
                 for chore in (_remember_farms_keys, *chores):
                     tasks.create_task(chore(self._config, self._client, self._clock))

@@ -1,18 +1,17 @@
 """From the record that a feeder's owner stores to what is shown of its draw."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
-from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.limits.reserve import RESERVE_WORDS
 from lowmere.core.live.constraint_log import LONG_OVER_S, breach_alarms, overload_alarm
-from lowmere.core.live.means import MeasuredInterval, last_hour
+from lowmere.core.live.means import Intervals, MeasuredInterval, last_hour
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus
+from lowmere.core.live.status import EXPORT, IMPORT, LIVE_RESERVE_WORDS, ConstraintStatus, LiveStatus
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.monitoring.draw import CapBreach, DrawNow, LiveDraw, MeasuredMean, Reserved
 from lowmere.runtime.clock import INTERVAL_S
@@ -21,63 +20,87 @@ STALE_S = TICK_S + 5.0  # after which a record says nothing of the present. One 
 OVERDUE_S = 60.0  # after which its age is itself an alarm
 
 
-def live_draw(
-    record: DrawRecord, fence: int | None, age_s: float, now_s: float, nominal_cap_kw: float
-) -> LiveDraw:
-    """What a record says when it is `age_s` old, and `fence` is that of a live owner if there is one."""
-    is_current = record.fence == fence and age_s <= STALE_S
-    began_s = now_s // INTERVAL_S * INTERVAL_S
-    since_s = began_s - INTERVALS_PER_HOUR * INTERVAL_S
-    hour = [each for each in interval_means(record, now_s, ended=True) if each.start_s >= since_s]
-    alarms = record.alarms
-    if record.fence == fence and age_s > OVERDUE_S:
-        text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
-        alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
-    now, intervals = int(now_s // INTERVAL_S), record.loop.state.intervals
-    others = (breach_alarms(name, found, now) for name, found in intervals.items() if name != IMPORT)
-    overloads = tuple(filter(None, map(overload_alarm, record.loop.status.constraints)))
-    return LiveDraw(
-        now=_draw_now(record, max(age_s, 0.0)) if is_current else None,
-        breaches=tuple(each for each in hour if each.is_breach),
-        alarms=only_alarms(alarms),
-        notices=only_notices(alarms) + record.loop.status.notices,
-        other_breaches=tuple(chain.from_iterable(others)),
-        overload=overloads[0] if overloads else None,
-        overloads=overloads,
-        cap_breaches=_cap_breaches(record, now),
-        export_breaches=_export_beyond_the_rating(record, now, nominal_cap_kw),
-        last_mean_kw=next((each.mean_kw for each in hour if each.start_s == began_s - INTERVAL_S), None),
-    )
+class RecordedDraws:
+    """What is shown of an owner's record. The rest is dropped, and the last hour is judged only once."""
+
+    def __init__(self, record: DrawRecord) -> None:
+        self.fence, self.wall_s, self._now_s = record.fence, record.wall_s, record.now_s
+        self._status, self._alarms = record.loop.status, record.alarms
+        self._intervals = {
+            name: found if name in (IMPORT, EXPORT) else dict(filter(_may_be_a_breach, found.items()))
+            for name, found in record.loop.state.intervals.items()
+        }
+        self._past: tuple[tuple[int, float], LiveDraw] | None = None
+
+    def live(self, fence: int | None, age_s: float, now_s: float, nominal_cap_kw: float) -> LiveDraw:
+        """What it says when it is `age_s` old, and `fence` is that of a live owner if there is one."""
+        basis = int(now_s // INTERVAL_S), nominal_cap_kw
+        if not self._past or self._past[0] != basis:
+            self._past = basis, self._without_the_present(*basis)
+        live = self._past[1]
+        if self.fence == fence and age_s > OVERDUE_S:
+            text = f"the owner has stored nothing of the feeder's draw for {age_s:.0f} s"
+            live = replace(live, alarms=(*live.alarms, Alarm(AlarmKind.DRAW_NOT_RECORDED, text)))
+        if self.fence == fence and age_s <= STALE_S:
+            live = replace(live, now=_draw_now(self._status, self._now_s, max(age_s, 0.0)))
+        return live
+
+    def _without_the_present(self, now: int, nominal_cap_kw: float) -> LiveDraw:
+        intervals, status = self._intervals, self._status
+        hour = last_hour(intervals.get(IMPORT, {}), now)
+        others = (breach_alarms(name, own, now) for name, own in intervals.items() if own and name != IMPORT)
+        overloads = tuple(filter(None, map(overload_alarm, status.constraints)))
+        last = hour.get(now - 1)
+        return LiveDraw(
+            now=None,
+            breaches=tuple(_shown(*each) for each in filter(_is_a_breach, hour.items())),
+            alarms=only_alarms(self._alarms),
+            notices=only_notices(self._alarms) + status.notices,
+            other_breaches=tuple(chain.from_iterable(others)),
+            overload=overloads[0] if overloads else None,
+            overloads=overloads,
+            cap_breaches=_cap_breaches(intervals, now),
+            export_breaches=_export_beyond_the_rating(hour, intervals.get(EXPORT, {}), nominal_cap_kw),
+            last_mean_kw=last.mean_kw if last and (last.is_covered or last.is_breach) else None,
+        )
+
+    def interval_means(self, now_s: float) -> list[MeasuredMean]:
+        """The intervals that had enough readings, oldest first, and the one in progress."""
+        now = int(now_s // INTERVAL_S)
+        return [
+            _shown(interval, each)
+            for interval, each in sorted(self._intervals.get(IMPORT, {}).items())
+            if (interval < now and (each.is_covered or each.is_breach)) or interval == now
+        ]
 
 
-def _export_beyond_the_rating(record: DrawRecord, now: int, cap_kw: float) -> tuple[MeasuredMean, ...]:
+def _may_be_a_breach(pair: tuple[int, MeasuredInterval]) -> bool:
+    """A quick look, since a fleet has 100,000 of these: a breach needs its mean or its least to be over."""
+    each = pair[1]
+    return each.least_kw > each.cap_kw or each.sure_kw + each.untold_kw > each.cap_kw
+
+
+def _is_a_breach(pair: tuple[int, MeasuredInterval]) -> bool:
+    return _may_be_a_breach(pair) and pair[1].is_breach
+
+
+def _export_beyond_the_rating(hour: Intervals, capped: Intervals, cap_kw: float) -> tuple[MeasuredMean, ...]:
     """With no export cap, the feeder's own cap holds in both directions."""
-    intervals = record.loop.state.intervals
     return tuple(
         replace(_shown(interval, each), cap_kw=cap_kw, is_breach=True, verdict=exported.verdict)
-        for interval, each in last_hour(intervals.get(IMPORT, {}), now).items()
-        if interval not in intervals.get(EXPORT, ()) and (exported := each.as_export(cap_kw)).is_breach
+        for interval, each in hour.items()
+        if interval not in capped and _is_a_breach((interval, exported := each.as_export(cap_kw)))
     )
 
 
-def _cap_breaches(record: DrawRecord, now: int) -> tuple[CapBreach, ...]:
+def _cap_breaches(by_name: Mapping[str, Intervals], now: int) -> tuple[CapBreach, ...]:
     found = [
         CapBreach(name, interval * INTERVAL_S, each.mean_kw, each.cap_kw, each.bounds.least, each.verdict)
-        for name, intervals in record.loop.state.intervals.items()
-        for interval, each in last_hour(intervals, now).items()
-        if each.is_breach
+        for name, intervals in by_name.items()
+        if intervals
+        for interval, each in filter(_is_a_breach, last_hour(intervals, now).items())
     ]
     return tuple(sorted(found, key=lambda each: (each.verdict != "over", -each.start_s)))
-
-
-def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
-    """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
-    now = int(now_s // INTERVAL_S)
-    return [
-        _shown(interval, each)
-        for interval, each in sorted(record.loop.state.intervals.get(IMPORT, {}).items())
-        if (interval < now and (each.is_covered or each.is_breach)) or (interval == now and not ended)
-    ]
 
 
 def _shown(interval: int, measured: MeasuredInterval) -> MeasuredMean:
@@ -135,14 +158,14 @@ def export_alarm(breach: MeasuredMean) -> Alarm:
     return Alarm(AlarmKind.EXPORT_OVER_CAP, f"{text}, more than its cap of {breach.cap_kw:.0f} kW")
 
 
-def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
+def _draw_now(status: LiveStatus, recorded_s: float, age_s: float) -> DrawNow:
     """The owner's status as it is `age_s` later."""
-    status, words = record.loop.status, RESERVE_WORDS | LIVE_RESERVE_WORDS
+    words = RESERVE_WORDS | LIVE_RESERVE_WORDS
     is_read, is_sent = status.draw_kw is not None, status.cut is not None
     return DrawNow(
         source=status.source,
         draw_kw=status.draw_kw,
-        age_s=record.now_s - status.measured_s + age_s if is_read and status.measured_s else None,
+        age_s=recorded_s - status.measured_s + age_s if is_read and status.measured_s else None,
         is_doubted=status.is_doubted,
         mean_kw=status.mean_kw if is_read else None,
         cap_kw=status.cap_kw,

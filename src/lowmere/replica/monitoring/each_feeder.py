@@ -13,9 +13,11 @@ T = TypeVar("T")
 AT_ONCE = 64  # feeders that are read together, and so in one request
 
 
-async def for_each(feeder_ids: Collection[str], read: Callable[[str], Awaitable[T]]) -> dict[str, T]:
+async def for_each(
+    feeder_ids: Collection[str], read: Callable[[str], Awaitable[T]], at_once: int = AT_ONCE
+) -> dict[str, T]:
     """Each feeder's result. Many are read at once, since each read waits for a majority of the store."""
-    slots = asyncio.Semaphore(AT_ONCE)
+    slots = asyncio.Semaphore(at_once)
 
     async def in_turn(feeder_id: str) -> T:
         async with slots:

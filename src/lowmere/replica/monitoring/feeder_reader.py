@@ -1,15 +1,15 @@
 """Each feeder's health, from the records of its owner and the operator's orders."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
-from lowmere.core.grid.time import MAX_SKEW_S
+from lowmere.core.grid.time import CAP_STEP_S, MAX_SKEW_S
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.caps import cap_in_force_kw
+from lowmere.core.protocol.caps import FEEDERS_IMPORT, cap_in_force_kw, lowest_by_target_kw
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
@@ -19,8 +19,8 @@ from lowmere.replica.monitoring.diagnosis import (
     excuse_those_without_farms,
     is_other_software,
 )
-from lowmere.replica.monitoring.draw_records import interval_means, live_draw
-from lowmere.replica.monitoring.each_feeder import for_each
+from lowmere.replica.monitoring.draw_records import RecordedDraws
+from lowmere.replica.monitoring.each_feeder import AT_ONCE, for_each
 from lowmere.replica.monitoring.faulty_farms import FaultyFarms
 from lowmere.replica.monitoring.health import (
     FeederDetail,
@@ -29,6 +29,7 @@ from lowmere.replica.monitoring.health import (
     ReplicaHealth,
 )
 from lowmere.replica.monitoring.last_decisions import LastDecision, LastDecisions, decision_age_s
+from lowmere.replica.monitoring.limit_tree import alarmed_branches, limits_now
 from lowmere.replica.monitoring.listings import Listings
 from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.replica.owner.status_records.farm_reports import read_reports
@@ -56,7 +57,7 @@ class _Records(NamedTuple):
     orders: Table[Overrides]
     progresses: Table[FeederProgress]
     report_counts: Table[ReportCounts]
-    draws: Table[DrawRecord]
+    draws: Table[RecordedDraws]
 
 
 class FeederReader:
@@ -74,9 +75,9 @@ class FeederReader:
             Table.of(layout.ORDERS, Overrides),
             Table.of(layout.PROGRESS, FeederProgress),
             Table.of(layout.REPORT_COUNTS, ReportCounts),
-            Table.of(layout.LIVE, DrawRecord),
+            Table(layout.LIVE, lambda item: RecordedDraws(decode(item.value, DrawRecord))),
         )
-        self._draws: dict[str, DrawRecord] = {}
+        self._draws: dict[str, RecordedDraws] = {}
         self._acks_known_s: dict[str, float] = {}
 
     async def read(
@@ -97,21 +98,13 @@ class FeederReader:
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
-        unmetered = {
-            each: own.roster_revision for each, own in self._listings.by_feeder.items() if own.unseen
-        }
-        rounds = {each: (tips.get(each, Tip()).decided_round, unmetered.get(each, 0)) for each in sizes}
-        decisions = {each: self._decisions.known(each, *rounds[each]) for each in sizes}
-        decisions |= await for_each(
-            [each for each in sizes if not decisions[each]],
-            lambda each: self._decisions.read(client, each, patient_until_s, rounds[each][1]),
-        )
+        decisions = await self._decisions.of_all(client, self._last_rounds(sizes), patient_until_s)
         faulty_farms = await for_each(
             [each for each, counts in report_counts.items() if counts.faulty],
             lambda each: self._faulty.read(client, each, revisions[each]),
         )
         for feeder_id, sites in sorted(sizes.items()):
-            _, nominal_kw, uninstalled, metered, unseen, caps = self._listings.by_feeder[feeder_id]
+            _, nominal_kw, uninstalled, metered, unseen, caps, limits = self._listings.by_feeder[feeder_id]
             farms = sites - uninstalled
             worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
             decision = decisions[feeder_id]
@@ -129,7 +122,8 @@ class FeederReader:
             is_behind = would_skip_rounds(max(tip.round, gap.first_round - 1), settings, now_s)
             if is_behind and progress.is_held_with_too_few_farms:
                 held.add(feeder_id)
-            cap_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
+            cap_kw = lowest_by_target_kw(int(now_s // CAP_STEP_S), caps).get(FEEDERS_IMPORT, nominal_kw)
+            lowest_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
             checked_kw = decision.checked_caps_kw[interval % DAY] if decision else 0.0
             feeders.append(
                 FeederHealth(
@@ -148,23 +142,47 @@ class FeederReader:
                     reports=reports,
                     other_software=sum(others),
                     clock_problem=problem,
-                    cap_kw=cap_kw,
+                    cap_kw=min(cap_kw, nominal_kw),
                     nominal_cap_kw=nominal_kw,
                     awaits_farms=not version and not (last and last.checked),
                     uninstalled=uninstalled,
                     never_heard=_never_heard(acks.get(0, 0), farms, decision),
                     given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
                     metered=metered,
-                    is_cap_unchecked=bool(cap_kw < checked_kw * (1 - SHARE_ROUNDING)),
+                    is_cap_unchecked=bool(lowest_kw < checked_kw * (1 - SHARE_ROUNDING)),
                     unseen=unseen,
                     faulty_farms=faulty_farms.get(feeder_id, {}),
                     revoked=self._listings.revoked[feeder_id],
+                    limits=sum(1 + (each.export_kw is not None) for each in limits),
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
         live_owners = {each: (worker, fences[each]) for each, worker in owners.items() if worker in live}
         feeders = [self._with_live(each, live_owners.get(each.feeder_id)) for each in feeders]
+        feeders = [self._with_alarmed_branches(each) for each in feeders]
         return excuse_those_without_farms(feeders, held)
+
+    def close(self) -> None:
+        """Stop any reading in the background."""
+        self._decisions.close()
+
+    async def catch_up(self, client: Client) -> None:
+        """In a large cluster, start to read the rounds that have ended, so that `read` finds few."""
+        if len(feeder_ids := self._listings.by_feeder) > AT_ONCE:
+            await refresh(client, self._records.tips)
+            rounds = self._last_rounds(feeder_ids)
+            self._decisions.read_later(client, {each: last for each, last in rounds.items() if last[0]})
+
+    def _last_rounds(self, feeder_ids: Iterable[str]) -> dict[str, tuple[int, int]]:
+        """Each feeder's last decided round; and if it has reserves to show, the revision of its roster."""
+        tips, listings, none = self._records.tips.rows, self._listings.by_feeder, Tip()
+        return {
+            each: (
+                tips.get(each, none).decided_round,
+                listings[each].roster_revision * bool(listings[each].unseen),
+            )
+            for each in feeder_ids
+        }
 
     async def detail(
         self, client: Client, feeder: FeederHealth, replicas: Sequence[ReplicaHealth]
@@ -189,11 +207,12 @@ class FeederReader:
         faults = {each: report.faults for each, report in reports if report.faults}
         software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
         record = self._draws.get(feeder.feeder_id) if feeder.live else None
-        measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
+        measured = record.interval_means(self._clock.now_s()) if record else ()
         rounds = (missing.behind.get(site_id, missing.round) for site_id in missing.silent)
         since_s = tuple(settings.start_of(round) if round else None for round in rounds)
         register = await read_register(client, feeder.feeder_id) if missing.silent else None
         revoked = tuple(each for each in missing.silent if register and register.of(each).revoked)
+        listing = self._listings.by_feeder[feeder.feeder_id]
         return FeederDetail(
             feeder,
             missing.late,
@@ -204,7 +223,13 @@ class FeederReader:
             tuple(measured),
             since_s,
             revoked,
+            limits_now(listing.limits, listing.temporary, self._clock.now_s()),
         )
+
+    def _with_alarmed_branches(self, feeder: FeederHealth) -> FeederHealth:
+        alarms = [alarm for each in (feeder.live, feeder.last) if each for alarm in each.alarms]
+        limits = self._listings.by_feeder[feeder.feeder_id].limits
+        return replace(feeder, alarmed_branches=alarmed_branches(limits, alarms)) if alarms else feeder
 
     def _with_live(self, feeder: FeederHealth, owner: tuple[WorkerId, int] | None) -> FeederHealth:
         """The feeder with its measured draw, if any has been recorded. `owner` has a live one's fence."""
@@ -212,7 +237,7 @@ class FeederReader:
             return feeder
         age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
         fence, orders = owner[1] if owner else None, feeder.orders
-        live = live_draw(record, fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
+        live = record.live(fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
         if live.now and (feeder.is_cap_unchecked or orders.to_share or orders.shares_until_round):
             live = replace(live, now=replace(live.now, firm_room_kw=None, bold_room_kw=None))
         return replace(feeder, live=live)

@@ -6,6 +6,7 @@
 from msgspec import Struct
 
 from lowmere.alarms import Alarm
+from lowmere.core.grid.cap_schedule import Direction
 from lowmere.replica.monitoring.draw import LiveDraw, MeasuredMean
 from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.monitoring.room import UnseenRoom
@@ -94,6 +95,8 @@ class FeederHealth(Struct, frozen=True):
     is_held_by_copy: bool = False  # Its last outcome has waited too long for the outside copies.
     revoked: int = 0  # farms. They are counted as silent, and in fallback, though nothing has failed.
     faulty_farms: dict[str, tuple[str, ...]] = {}  # the first few that report faults now, and those faults
+    limits: int = 0  # how many usual caps it and its branches have
+    alarmed_branches: tuple[str, ...] = ()  # those that an alarm of its last round or its meters is about
 
     @property
     def is_over_cap(self) -> bool:
@@ -107,6 +110,20 @@ class FeederHealth(Struct, frozen=True):
         is_served = bool(self.owner) and self.owner not in self.given_up_by
         is_held = self.lacks_signers or self.is_held_by_copy
         return is_served and not (self.overdue or self.clock_problem or is_held)
+
+
+class LimitNow(Struct, frozen=True):
+    """One cap in a feeder's tree. If it is measured, `DrawNow.caps` has its flow."""
+
+    name: str  # as in the month's proof
+    direction: Direction
+    branch_id: str  # empty for the whole feeder
+    depth: int  # 0 for the feeder, 1 for a branch that is on no other, and so on
+    farms: int  # the sites under it, with those of the branches inside it
+    cap_kw: float  # in force now
+    usual_kw: float | None  # None if it has only a temporary cap
+    is_summed: bool  # If not, its farms are too few to be measured, and each keeps to a part of it.
+    limited_sites: int  # directly on it, that now have a limit of their own in this direction
 
 
 class FeederDetail(Struct, frozen=True):
@@ -124,6 +141,7 @@ class FeederDetail(Struct, frozen=True):
     measured: tuple[MeasuredMean, ...] = ()  # the last two hours' draw, with this interval so far
     silent_since_s: tuple[float | None, ...] = ()  # the start of the last round that each `silent` farm had
     revoked: tuple[str, ...] = ()  # those of `silent` that the operator has shut out
+    limits: tuple[LimitNow, ...] = ()  # its tree of caps, each before those inside it
 
 
 class Health(Struct, frozen=True):

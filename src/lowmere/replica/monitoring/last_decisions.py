@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from lowmere.core.grid.arrays import Floats, unpack_slots
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.breakdown import checked_caps_kw
+from lowmere.replica.monitoring.each_feeder import AT_ONCE, for_each
 from lowmere.replica.monitoring.health import (
     LastRound,
 )
@@ -23,9 +25,10 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, value_of
 from lowmere.store.feeder_log import count_evidence, read_evidence
 from lowmere.store.segments import Fetch, MissingHistory, no_history
-from lowmere.store.votes import read_head
+from lowmere.store.votes import VOTE_S, read_head
 
 MOST_NAMED = 20
+FEW = 8  # feeders that are read together in the background, so that no request waits long for its turn
 
 
 class LastDecision(NamedTuple):
@@ -47,6 +50,46 @@ class LastDecisions:
     def __init__(self, cluster_key: bytes, fetch: Fetch = no_history) -> None:
         self._cluster_key, self._fetch = cluster_key, fetch
         self._decisions: dict[str, LastDecision] = {}
+        self._undecided: set[str] = set()  # the feeders that have been found to have none
+        self._background: asyncio.Task[object] | None = None
+
+    async def of_all(
+        self, client: Client, rounds: Mapping[str, tuple[int, int]], patient_until_s: float
+    ) -> dict[str, LastDecision | None]:
+        """Each feeder's last decision, given its round and its roster's revision.
+
+        While very many end at once, each feeder shows its round before until the background has read the new.
+        """
+        due = [each for each in rounds if not self.known(each, *rounds[each])]
+        if len(due) > AT_ONCE:
+            self.read_later(client, rounds)
+            due = [each for each in due if not self._can_wait(each)]
+        found = await for_each(due, lambda each: self.read(client, each, patient_until_s, rounds[each][1]))
+        return {each: found[each] if each in found else self._decisions.get(each) for each in rounds}
+
+    def _can_wait(self, feeder_id: str) -> bool:
+        """One that was unsigned can't: if it has been signed since, it would raise a false alarm."""
+        known = self._decisions.get(feeder_id)
+        return known.last.is_signed if known else feeder_id in self._undecided
+
+    def read_later(self, client: Client, rounds: Mapping[str, tuple[int, int]]) -> None:
+        """Start to read those of these decisions that are new, unless that is going on."""
+
+        async def read(feeder_id: str) -> None:
+            try:
+                await self.read(client, feeder_id, time.monotonic() + VOTE_S, rounds[feeder_id][1])
+            except Exception:  # The next look reads it itself, and tells of any fault.
+                self._decisions.pop(feeder_id, None)
+                self._undecided.discard(feeder_id)
+
+        if not self._background or self._background.done():
+            new = [e for e in rounds if self._can_wait(e) and not self.known(e, *rounds[e])]
+            self._background = asyncio.create_task(for_each(new, read, FEW))
+
+    def close(self) -> None:
+        """Stop any reading in the background."""
+        if self._background:
+            self._background.cancel()
 
     def known(self, feeder_id: str, round: int, roster_revision: int) -> LastDecision | None:
         """The decision that was last read, if it is signed, and is of this round and roster."""
@@ -65,6 +108,8 @@ class LastDecisions:
         until_s = patient_until_s if not known or known.last.is_signed else -math.inf
         keys = layout.FeederKeys(feeder_id)
         if not (stored := await read_head(client, keys, self._cluster_key, until_s)):
+            self._decisions.pop(feeder_id, None)
+            self._undecided.add(feeder_id)
             return None
         outcome, is_signed = stored.outcome, stored.is_signed
         read, found = partial(read_evidence, client, feeder_id, limit=1, fetch=self._fetch), []

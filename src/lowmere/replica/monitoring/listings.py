@@ -6,6 +6,7 @@ from typing import NamedTuple
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode
+from lowmere.replica.monitoring.limit_tree import ListedLimit, limits_of
 from lowmere.replica.monitoring.price_coverage import read_coverage
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.roster_room import unseen_room
@@ -25,6 +26,7 @@ class Listing(NamedTuple):
     metered: bool = False
     unseen: UnseenRoom | None = None
     temporary: tuple[TemporaryCap, ...] = ()
+    limits: tuple[ListedLimit, ...] = ()
 
 
 class _Roster(NamedTuple):
@@ -40,7 +42,7 @@ class _Roster(NamedTuple):
         installed = frozenset(site.site_id for site in feeder.installed_sites)
         uninstalled = len(feeder.sites) - len(installed)
         listing = Listing(item.revision, feeder.cap_kw, uninstalled, feeder.metered, unseen_room(feeder))
-        return cls(listing, feeder.farms_by_tariff, installed)
+        return cls(listing._replace(limits=limits_of(feeder)), feeder.farms_by_tariff, installed)
 
 
 def _revoked_in(register: Item) -> set[str]:

@@ -1,4 +1,4 @@
-"""Reads the cluster's health. It does nothing until it is asked, and reads large records only once."""
+"""Reads the cluster's health. It reads large records only once."""
 
 import asyncio
 import contextlib
@@ -6,11 +6,12 @@ import math
 import re
 import time
 from collections.abc import Sequence
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm
-from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.settings import Settings
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.history import History
@@ -49,6 +50,7 @@ from lowmere.store.upgrade import is_upgraded
 from lowmere.store.votes import VOTE_S
 
 DEADLINE_S = 3.0
+CATCH_UP_S = 2.0  # between looks for rounds that have ended, in a large cluster
 FRESH_S = 1.0  # for how long one look serves those who need no login
 PAGE = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)  # Nothing else may go into a link or a header.
 
@@ -84,6 +86,7 @@ class Monitor:
         self._feeders = FeederReader(
             bytes.fromhex(config.cluster_key), self._listings, self._detector, clock, History(config).fetch
         )
+        self._stack.callback(self._feeders.close)
 
     async def close(self) -> None:
         """Close its connections."""
@@ -104,6 +107,23 @@ class Monitor:
                 self._health, self._looked_s = await self._look(), began_s
                 self.pages = self._health.pages or self.pages
             return self._health
+
+    async def keep_up(self) -> NoReturn:
+        """Read rounds as they end, so that a look is quick however many have."""
+        while True:
+            await asyncio.sleep(CATCH_UP_S)
+            async with self._lock:
+                with contextlib.suppress(StoreUnavailable, Malformed):  # A look tells of these.
+                    await self._feeders.catch_up(self.source)
+
+    def feeders_with(self, branch_id: str) -> list[str]:
+        """The feeders that have a branch with this id, as of the last look."""
+        listings = self._listings.by_feeder
+        return [
+            each.feeder_id
+            for each in (self._health.feeders if self._health else ())
+            if any(limit.branch_id == branch_id for limit in listings[each.feeder_id].limits)
+        ]
 
     async def voter(self) -> Client:
         """A client of some replica's member that has just had a quorum. Raises NoQuorum."""

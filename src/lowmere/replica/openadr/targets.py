@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from lowmere.core.grid.cap_schedule import Direction
 from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.caps import usual_cap_kw
 
 
 class Place(NamedTuple):
@@ -15,7 +16,7 @@ class Place(NamedTuple):
     branch_id: str
     site_id: str
     import_kw: float
-    export_kw: float | None  # None for a feeder with no export cap. A branch's is its sites' connections.
+    export_kw: float | None  # None for a feeder with no export cap. Elsewhere connections stand in for one.
 
     @property
     def name(self) -> str:
@@ -38,7 +39,7 @@ def places_of(feeder: Feeder) -> tuple[Place, ...]:
     return (
         Place(name, "", "", feeder.cap_kw, feeder.export_cap_kw),
         *(
-            Place(name, each.branch_id, "", each.cap_kw, feeder.on_branch(each).connections_kw[1])
+            Place(name, each.branch_id, "", each.cap_kw, usual_cap_kw(feeder, "export", each.branch_id, ""))
             for each in feeder.branches
         ),
         *(Place(name, "", each.site_id, *each.connection_kw) for each in feeder.sites),

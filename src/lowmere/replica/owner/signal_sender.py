@@ -12,7 +12,9 @@ from itertools import compress
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
+from lowmere.core.grid.arrays import Bools
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.ledger import OVERLAP_S
@@ -58,6 +60,19 @@ class Lease:
         asked = self._read_clocks()
         await self._confirm_fence(min(wait_s, LEASE_S))
         self._asked = asked
+
+
+def binding_branch(loop: FeederLoop, farms: Bools) -> str:
+    """Whose cap on import was the tightest in the last signal of these farms; empty for the feeder's."""
+    if len(loop.constraints) == 1 or not farms.any():
+        return ""
+    above = (each for each in loop.constraints if each.side > 0 and each.covered[farms.argmax()])
+    tightness = {
+        each.branch_id: (max(sent.decision.discharge, 0.0), sent.decision.cut, -sent.decision.increment)
+        for each in above
+        if (sent := loop.state.constraints[each.name].sent)
+    }
+    return max(tightness, key=tightness.__getitem__, default="")
 
 
 class SignalSender:
@@ -126,14 +141,17 @@ class SignalSender:
         for recipients, decision in self._live_loop.decisions(now_s, connected):
             if not (self._is_timed or self._live_loop.is_metered):
                 decision = decision._replace(increment=0.0, export_increment=0.0)
-            self.last = sign_signal(self._feeder_id, signal_of(decision, self._fence, uptime_s), self._key)
+            unsigned = signal_of(decision, self._fence, uptime_s, binding_branch(self._live_loop, recipients))
+            self.last = sign_signal(self._feeder_id, unsigned, self._key)
             signals.append((list(compress(site_ids, recipients.tolist())), self.last))
         for unreached, signal in self._datagrams.signal(signals) if signals else ():
             self._write_to_sessions(unreached, signal)
 
     def _write_to_sessions(self, site_ids: list[str], signal: Signal) -> None:
         """The earlier wire, for farms that send no datagrams. They date a signal by a ping."""
-        framed = frame(signal)
+        if not site_ids:
+            return
+        framed = frame(sign_signal(self._feeder_id, replace(signal, binding=None), self._key))
         for connection in filter(None, map(self._connections.get, site_ids)):
             connection.write(framed)
 

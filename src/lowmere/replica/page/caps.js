@@ -7,21 +7,29 @@ import { dayAndClock, inLocalTime, kw, sentence, unixOf, zone } from "./format.j
 const DOUBTED = " Nothing was changed. If it is meant"; // how the API ends the refusal of a likely mistake
 // A change moves the list's rows. A click this soon afterwards was aimed at whatever was there before.
 const SETTLE_MS = 1000;
+const STEP_S = 300;
 
 let settling = null; // a timer, while the list takes no clicks
 let listed = ""; // the ids of the caps in the list
 let latest = null; // {view, now_s}
 let feederId = null; // that the dialog was opened for, whatever the page has shown since
 
-export const capInWords = ({ cap_kw, start, end, event_id, branch_id, site_id, direction, schedule }, now_s) =>
-  `${event_id ? "Network operator's cap" : direction === "export" ? "Export cap" : "Cap"} of ${kw(cap_kw)}` +
-  (schedule ? " or more, by a schedule," : "") +
+export const capInWords = ({ cap_kw, start, end, event_id, branch_id, site_id, direction, schedule, steps_kw }, now_s) =>
+  `${event_id ? `Network operator's ${direction === "export" ? "export " : ""}cap` : direction === "export" ? "Export cap" : "Cap"} of ${kw(cap_kw)}` +
+  (schedule ? " or more, by a schedule," : steps_kw?.length ? " or more, in steps of 5 minutes," : "") +
   (branch_id ? ` on branch ${branch_id}` : site_id ? ` on site ${site_id}` : "") +
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
   ` until ${end ? `${dayAndClock(unixOf(end))} ${zone}` : "cancelled"}`;
 
-/** Whether it holds the whole feeder's import at its `cap_kw`, from its start to its end. */
+/** Whether it is on the whole feeder's import, and has no schedule. */
 export const isPlain = ({ branch_id, site_id, direction, schedule }) => !(branch_id || site_id || schedule) && direction !== "export";
+
+/** Such a cap's lowest figure between two times. */
+export function lowestBetween({ cap_kw, start, end, steps_kw }, from_s, to_s) {
+  if (to_s <= unixOf(start) || (end && unixOf(end) <= from_s)) return Infinity;
+  const [first, last] = [from_s, to_s].map((time_s) => Math.max((time_s - unixOf(start)) / STEP_S, 0));
+  return steps_kw?.length ? Math.min(...steps_kw.slice(first, last).map((each) => each ?? Infinity)) : cap_kw;
+}
 
 export const soonestFirst = (caps) => caps.toSorted((one, other) => unixOf(one.start) - unixOf(other.start));
 

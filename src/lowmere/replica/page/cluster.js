@@ -2,8 +2,9 @@
 
 import { h, show, withCode } from "./dom.js";
 import { ago, count, dayAndClock, sentence, unixOf } from "./format.js";
-import { standing, worstFirst } from "./standing.js";
+import { nameOf, standing } from "./standing.js";
 
+const MOST_LISTED = 100; // feeders
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
 
 export function showCluster(health) {
@@ -36,20 +37,25 @@ function replicaEntry({ name, state, sentence: said, workers, is_signing, is_lea
   );
 }
 
+/** `feeders` come worst first. */
 export function showFeeders(feeders, shownId, filter) {
   const amiss = feeders.filter((feeder) => ["bad", "warn"].includes(standing(feeder).level)).length;
   show("feeder-counts", amiss ? `${amiss} of ${feeders.length} to look at` : feeders.length);
   const matches = (feeder) => [feeder.feeder_id, standing(feeder).words, ...factsOf(feeder)].join(" ").toLowerCase().includes(filter);
-  const found = worstFirst(feeders.filter(matches));
+  const found = filter ? feeders.filter(matches) : feeders;
+  const listed = found.filter((each, index) => index < MOST_LISTED || each.feeder_id === shownId);
   show(
     "feeders",
-    found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches. For a farm, type its whole id and press Enter."),
+    listed.map((each) => feederEntry(each, shownId)),
+    found.length > listed.length && h("p.note", `and ${count(found.length - listed.length, "more feeder")}. Type to find one.`),
+    !found.length && h("p.note", "No feeder matches. For a farm or a branch, type its whole id and press Enter."),
   );
 }
 
-function factsOf({ farms, late, silent, revoked, uninstalled, reports }) {
+function factsOf({ farms, late, silent, revoked, uninstalled, reports, live }) {
   const counts = Object.entries({ late, silent: Math.max(silent - revoked, 0), revoked, "not installed": uninstalled, faulty: reports.faulty });
-  return [count(farms, "farm"), ...counts.filter(([, number]) => number).map(([words, number]) => `${number} ${words}`)];
+  const binding = (live?.now?.caps ?? []).filter(({ binds }) => binds).map((cap) => `${nameOf(cap)} binds`);
+  return [count(farms, "farm"), ...counts.filter(([, number]) => number).map(([words, number]) => `${number} ${words}`), ...binding.slice(0, 2)];
 }
 
 function feederEntry(feeder, shownId) {

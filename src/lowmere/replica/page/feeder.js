@@ -1,6 +1,6 @@
 // The panels about one feeder: its safety, its round and its outcomes.
 
-import { capInWords, isPlain, soonestFirst } from "./caps.js";
+import { capInWords, isPlain, lowestBetween, soonestFirst } from "./caps.js";
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
 import { showFarms } from "./farms.js";
@@ -79,7 +79,7 @@ function showSafety({ feeder, latest, caps }) {
     [level, words] = ["warn", "New cap not checked yet"];
   }
   const [draw, breach] = [drawInWords(feeder), feeder.live?.cap_breaches[0]];
-  const whose = troubledCap(feeder.live)?.startsWith("branch") && "The whole feeder: ";
+  const whose = troubledCap(feeder.live)?.includes("branch ") && "The whole feeder: ";
   show(
     "safety",
     h("h2", "Is the feeder safe?"),
@@ -138,8 +138,7 @@ function daySlots(why, caps) {
   const [highest_kw, plain] = [Math.max(...why.caps_kw), caps.filter(isPlain)];
   return Array.from({ length: DAY }, (_, index) => {
     const [start_s, slot] = [(first + index) * SLOT_S, (first + index) % DAY];
-    const holds = ({ start, end }) => unixOf(start) <= start_s && (!end || start_s < unixOf(end));
-    const temporary_kw = Math.min(...plain.filter(holds).map((cap) => cap.cap_kw));
+    const temporary_kw = Math.min(...plain.map((cap) => lowestBetween(cap, start_s, start_s + SLOT_S)));
     return {
       start_s,
       draw_kw: why.summed_kw[slot] ?? 0,

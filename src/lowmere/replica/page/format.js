@@ -40,7 +40,8 @@ export const inLocalTime = (text, from_s = present_s) =>
 export const alarmText = ({ kind, text }, at_s = present_s) =>
   inLocalTime(text, LOOKS_BACK.includes(kind) ? at_s - DAY_S / 2 : at_s);
 
-export const whole = (value) => Math.round(value).toLocaleString("en");
+const WHOLE = new Intl.NumberFormat("en");
+export const whole = (value) => WHOLE.format(Math.round(value));
 export const kw = (value) => `${whole(value)} kW`;
 export const percent = (part) => `${Math.round(100 * part)}%`;
 export const twoPlaces = (value) =>

@@ -62,18 +62,9 @@ function readings(now) {
   );
 }
 
-function constraintInWords({ kind, branch_id, cap_kw, kw: now_kw, binds, reserved_kw, verdict }) {
-  const figures = now_kw === null ? `cap ${kw(cap_kw)}` : `${whole(Math.max(now_kw, 0))} of ${kw(cap_kw)}`;
-  const name = kind === "export" ? "Export" : `Branch ${branch_id}`;
-  const [level, state] = { over: ["b.bad", " is over its cap"], may_be_over: ["b.warn", " may be over its cap"] }[verdict] ?? ["b"];
-  const reserve = reserved_kw >= 0.5 ? `, with ${kw(reserved_kw)} of its cap reserved` : "";
-  const holding = binds && (state ? ", and is holding farms back" : ` is holding farms back${reserve}`);
-  return h("p.row", h("span", name, state && h("b", state), holding), h(level, figures));
-}
-
 /** Why a flow that the page shows is not known to be under its cap. */
 function doubtInWords({ kind, branch_id, verdict, verdict_on, least_kw, most_kw, doubt }) {
-  const name = { import: "The draw", export: "The export", branch: `The draw of branch ${branch_id}` }[kind];
+  const name = { import: "The draw", export: `The export${branch_id && ` of branch ${branch_id}`}`, branch: `The draw of branch ${branch_id}` }[kind];
   if (verdict !== "may_be_over" || verdict_on === "mean" || most_kw === null) return null;
   return h("p.note", `${name} may be from ${whole(Math.max(least_kw, 0))} to ${kw(most_kw)}, since ${doubt}.`);
 }
@@ -98,7 +89,7 @@ function showDraw({ now, cap_breaches, export_breaches }, slots, now_s, export_c
       now?.age_s != null && h("small", `${isSummed ? "the farms' sum, " : ""}measured ${ago(now.age_s)}`),
     ),
     now?.draw_kw != null ? readings(now) : noReading(now),
-    h("div", now?.constraints.map(constraintInWords), now?.caps.map(doubtInWords)),
+    h("div", now?.caps.map(doubtInWords)),
     h("div", breachesByCap(cap_breaches), export_breaches.map(exportInWords)),
     slots.length > 0 && [
       h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),

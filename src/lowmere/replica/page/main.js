@@ -8,6 +8,7 @@ import { byId, h, show } from "./dom.js";
 import { showFeeder } from "./feeder.js";
 import { count, dayAndClock, duration, sentence, useZone, zone } from "./format.js";
 import { showLearning } from "./learning.js";
+import { showTree, showTroubles } from "./limits.js";
 import { aged, showLive } from "./live.js";
 import { showMoney } from "./money.js";
 import { moveOn, notePages, otherPages } from "./moving.js";
@@ -50,7 +51,7 @@ async function look() {
   const found = {};
   try {
     found.who = who ?? (await ask("session")).name;
-    found.health = await ask("status");
+    found.health = await ask("status?brief=true");
     const ids = worstFirst(found.health.feeders).map((feeder) => feeder.feeder_id);
     const id = [wanted().get("feeder"), picture?.view.feeder.feeder_id, ids[0]].find((each) =>
       ids.includes(each),
@@ -76,12 +77,14 @@ function render() {
   if (!picture) return;
   const held_s = (Date.now() - picture.time_ms) / 1000;
   const view = { ...picture.view, feeder: aged(picture.view.feeder, held_s) };
-  const feeders = picture.health.feeders.map((feeder) => aged(feeder, held_s));
+  const feeders = worstFirst(picture.health.feeders.map((feeder) => aged(feeder, held_s)));
+  showTroubles(feeders);
   showFeeders(feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
   showOthersAmiss(feeders.filter((feeder) => feeder.feeder_id !== view.feeder.feeder_id));
   showFeeder(view, picture.health);
   showTerms(view, wanted().get("at"));
   showLive(view, picture.health);
+  showTree(view);
   showCaps(view, { now_s: picture.health.now_s + held_s });
   showMoney(view);
   showLearning(view);
@@ -90,7 +93,7 @@ function render() {
 
 /** On a phone, the list of feeders is below the first screen. */
 function showOthersAmiss(others) {
-  const [worst, ...more] = worstFirst(others).filter((feeder) => ["bad", "warn"].includes(standing(feeder).level));
+  const [worst, ...more] = others.filter((feeder) => ["bad", "warn"].includes(standing(feeder).level));
   if (!worst) return show("others");
   const { level, words } = standing(worst);
   const href = `#${new URLSearchParams({ feeder: worst.feeder_id })}`;
@@ -189,8 +192,9 @@ readAdvice();
 byId("filter").addEventListener("input", render);
 byId("filter").addEventListener("keydown", async ({ key, target }) => {
   if (key !== "Enter" || !target.value.trim()) return;
-  const [farm] = await ask(`farms?${new URLSearchParams({ site_id: target.value.trim() })}`).catch(() => []);
-  if (farm) [target.value, location.hash] = [farm.feeder_id, new URLSearchParams({ feeder: farm.feeder_id })];
+  const find = (path, key) => ask(`${path}?${new URLSearchParams({ [key]: target.value.trim() })}`).catch(() => []);
+  const feeder = (await find("farms", "site_id"))[0]?.feeder_id ?? (await find("branches", "branch_id"))[0];
+  if (feeder) [target.value, location.hash] = [feeder, new URLSearchParams({ feeder })];
 });
 addEventListener("pointerdown", () => (pressed_ms = performance.now()));
 for (const end of ["pointerup", "pointercancel", "change"]) addEventListener(end, () => (pressed_ms = -Infinity), true);

@@ -3,6 +3,7 @@
 import { capitalised, clock, count, kw, percent } from "./format.js";
 
 const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
+const BY_NAME = new Intl.Collator("en", { numeric: true });
 
 // As in health.py.
 const MANY_REFUSALS = 3;
@@ -25,9 +26,10 @@ const ALARMS = {
 
 const is = (level, words) => ({ level, words });
 
-/** A cap's name, as the API gives it with a breach: `import`, `export` or `branch ID`. */
-const nameOf = ({ kind, branch_id }) => (kind === "branch" ? `branch ${branch_id}` : kind);
-const capCalled = (name) => (name === "import" ? "cap" : name === "export" ? "export cap" : `cap of ${name}`);
+/** A cap's name, as the API gives it with a breach: `import`, `export`, `branch ID` or `export branch ID`. */
+export const nameOf = ({ kind, branch_id }) => (branch_id ? `${kind === "export" ? "export " : ""}branch ${branch_id}` : kind);
+export const capCalled = (name) =>
+  name === "import" ? "cap" : name === "export" ? "export cap" : name.replace(/^(export )?/, "$1cap of ");
 const capOf = (cap) => `the ${capCalled(nameOf(cap))}`;
 
 function breachTitle({ name, verdict }) {
@@ -55,7 +57,7 @@ export const isAboutZero = ({ draw_kw, caps }) => draw_kw < 0 && draw_kw > -4 * 
 function partInWords(now) {
   if (now.draw_kw === null) return "Being measured";
   if (isAboutZero(now)) return "At about 0% of the cap";
-  const cap = (now.draw_kw < 0 && now.caps.find(({ kind }) => kind === "export")) || now.caps[0];
+  const cap = (now.draw_kw < 0 && now.caps.find((each) => nameOf(each) === "export")) || now.caps[0];
   const part = percent(Math.abs(now.draw_kw) / Math.max(cap.cap_kw, 1));
   return `${now.draw_kw < 0 ? "Exporting" : "At"} ${part} of ${capOf(cap)}`;
 }
@@ -72,7 +74,7 @@ function overInWords(cap, when = "") {
 /** The figures behind a verdict that goes by the quarter-hour's mean. Viewers are not given them. */
 export function meanInWords({ kind, branch_id, verdict_on, interval_mean_kw, projected_kw, projected_cap_kw, unmeasured_s }) {
   if (verdict_on !== "mean" || projected_kw === null) return null;
-  const whose = { import: "The mean", export: "The mean export", branch: `The mean of branch ${branch_id}` }[kind];
+  const whose = { import: "The mean", export: `The mean export${branch_id && ` of branch ${branch_id}`}`, branch: `The mean of branch ${branch_id}` }[kind];
   const end = `At the present flow it ends at ${kw(projected_kw)}, against a cap of ${kw(projected_cap_kw)}`;
   const gap = unmeasured_s ? ` That leaves out ${Math.round(unmeasured_s)} s that nothing measured.` : "";
   return `${whose} so far is ${kw(interval_mean_kw)}. ${end}.${gap}`;
@@ -109,6 +111,13 @@ function overCap({ now, overload }) {
 export function troubledCap(live) {
   const over = live && (overCap(live) || live.now?.caps.find(isPressing));
   return live?.cap_breaches[0]?.name ?? (over ? nameOf(over) : null);
+}
+
+/** The names of a feeder's caps that were breached in the last hour, are or may be passed now, or have an alarm. */
+export function limitsInTrouble({ live, alarmed_branches = [] }) {
+  const over = (live?.now?.caps ?? []).filter((cap) => cap.verdict === "over" || isPressing(cap)).map(nameOf);
+  const breached = (live?.cap_breaches ?? []).map(({ name }) => name);
+  return [...new Set([...over, ...breached, ...alarmed_branches.map((each) => `branch ${each}`)])];
 }
 
 export function standing(feeder) {
@@ -149,8 +158,6 @@ export function worstFirst(feeders) {
     const level = LEVELS.indexOf(standing(feeder).level);
     return level || (isSurelyOver(feeder) ? -2 : troubledCap(feeder.live) ? -1 : 0);
   };
-  return feeders.toSorted(
-    (one, other) =>
-      rank(one) - rank(other) || one.feeder_id.localeCompare(other.feeder_id, "en", { numeric: true }),
-  );
+  const ranks = new Map(feeders.map((feeder) => [feeder, rank(feeder)]));
+  return feeders.toSorted((one, other) => ranks.get(one) - ranks.get(other) || BY_NAME.compare(one.feeder_id, other.feeder_id));
 }

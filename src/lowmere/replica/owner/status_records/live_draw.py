@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from lowmere.alarms import Alarm
 from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.constraint_log import overload_alarm
+from lowmere.core.live.means import KEPT_INTERVALS
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import encode
@@ -60,6 +61,26 @@ class _Recording:
     stored_s: tuple[float, float] = -math.inf, -math.inf  # by the wall clock, and by the feeder's
     inputs: object = None  # the owner's signal and outlook then
     findings: bytes = b""
+    binding_s: dict[tuple[int, str], float] = field(default_factory=dict)  # by interval and constraint
+    looked_s: float = math.inf  # when that was last added to
+
+    def note_binding(self, record: DrawRecord) -> None:
+        """Add the time since the last look to each cap that now binds."""
+        interval, into_s = divmod(record.now_s, INTERVAL_S)
+        lasted_s, self.looked_s = min(max(record.now_s - self.looked_s, 0.0), LONGEST_S), record.now_s
+        self.binding_s = {
+            at: s for at, s in self.binding_s.items() if abs(at[0] - interval) <= KEPT_INTERVALS
+        }
+        parts_s = {int(interval): min(lasted_s, into_s)}
+        parts_s |= {int(interval) - 1: lasted_s - into_s} if lasted_s > into_s else {}
+        for each in record.loop.status.constraints:
+            for number, part_s in parts_s.items():
+                at = number, each.name
+                self.binding_s[at] = min(self.binding_s.get(at, 0.0) + part_s * each.binds, INTERVAL_S)
+
+    def whole_binding_s(self, interval: int, name: str) -> int | None:
+        """None for an interval that this owner did not see."""
+        return round(self.binding_s[interval, name]) if (interval, name) in self.binding_s else None
 
 
 class DrawRecorder:
@@ -103,6 +124,7 @@ class DrawRecorder:
         record = DrawRecord(
             owner.fence, machine.round, time.time(), now_s, owner.live_loop.handover(now_s), alarms
         )
+        recording.note_binding(record)
         if (findings := _findings_in(record)) == recording.findings and not is_due:
             return
         put = Put(
@@ -115,7 +137,9 @@ class DrawRecorder:
     async def _keep(self, owner: Owner, recording: _Recording, record: DrawRecord, now_s: float) -> None:
         """Add the record's intervals that have ended to those that are kept for the month's proof."""
         ended = {
-            (interval, name): RecordedDraw.of(each, record.loop.status.source == "meters")
+            (interval, name): RecordedDraw.of(
+                each, record.loop.status.source == "meters", recording.whole_binding_s(interval, name)
+            )
             for name, intervals in record.loop.state.intervals.items()
             for interval, each in intervals.items()
             if (interval + 1) * INTERVAL_S <= now_s
