@@ -48,7 +48,7 @@ async def held_by_events(coop):
         running = [each for yard in yards for each in (yard.run(), yard.farm.keep_repeating())]
         async with connected(*(yard.farm for yard in yards)), in_background(*running):
             await until(lambda: all(draw_kw > kw for draw_kw, kw in draws_kw()), 300)
-            start = datetime.now(UTC).isoformat()
+            start = datetime.fromtimestamp(time.time(), UTC).isoformat()
             for name, (_, kw) in LIMITS.items():
                 server.events[name] = event([kw], start=start, id=name, targets=[name], createdDateTime=start)
             # Each is over its load, so batteries are charging again.
