@@ -82,6 +82,12 @@ def test_the_heads_last_few_take_in_the_smallest_section_if_no_other_can_spare_a
     assert feeder.tree.summed == ("a",) and Counter(feeder.sections) == {0: 10, 1: 9}
 
 
+def test_of_more_branches_than_can_be_summed_the_largest_are():
+    sites = tuple(replace(FEEDER.sites[0], site_id=str(n), branch_id=str(n % 20)) for n in range(603))
+    feeder = replace(FEEDER, sites=sites, branches=tuple(Branch(str(n), CAP_KW) for n in range(20)))
+    assert len(feeder.tree.summed) == MAX_SUMMED and {"0", "1", "2"} < set(feeder.tree.summed)
+
+
 def nested(spur_kw, inner_kw, on_spur=12, firm=False):
     """Rows 0 to 11 are on the transformer, and the next on its spur."""
     spur = Branch("spur", spur_kw, spur_kw * firm)
@@ -193,6 +199,14 @@ def test_a_farm_keeps_to_its_part_of_every_export_cap_above_it():
     inner = Branch("inner", CAP_KW, parent_id="spur", export_cap_kw=90.0)
     coop = TreeCoop(with_tree((inner, 3), (Branch("spur", CAP_KW, export_cap_kw=600.0), 9))).run(hours=2)
     assert [export_kw(coop, [row]) for row in (0, 3, 12)] == pytest.approx([30, 50, np.inf])
+
+
+def test_a_farm_that_does_not_curtail_comes_off_its_branchs_export_cap_and_is_named():
+    coop = TreeCoop(with_tree((Branch("pole", CAP_KW, export_cap_kw=700.0), 3)))
+    coop.not_curtailing = {"02"}
+    assert 0 < export_kw(coop.run(hours=2), range(2)) <= 700 - 400
+    (alarm,) = coop.result.alarms
+    assert alarm.text.startswith("on branch pole") and alarm.text.endswith("700 kW: 02")
 
 
 def test_no_farm_of_a_tree_reads_a_higher_export_share_than_it_was_dealt():

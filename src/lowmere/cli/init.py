@@ -149,10 +149,14 @@ def init(
     )
     warnings += "".join(
         f"\nBranch {branch.branch_id} of {each.feeder_id} has a cap of {branch.cap_kw:g} kW, "
-        f"of which its reserves take up to {room_taken(each.on_branch(branch)).total_kw:.0f} kW."
+        f"of which its reserves take up to {room_taken(each.summed_on(branch)).total_kw:.0f} kW."
         for each in rosters
-        for branch in each.branches
+        for branch in each.summed_branches
     )
+    if unsummed := sum(len(each.branches) - len(each.summed_branches) for each in rosters):
+        warnings += (
+            f"\n{unsummed} branch(es) have no sum, so their farms charge only into what their peaks leave."
+        )
     warnings += "".join(
         f"\nFeeder {each.feeder_id} may export {each.export_cap_kw:g} kW. With no live signal, its farms "
         f"keep to {share:.0%} of their export_kw, so their drivers must be able to limit solar."

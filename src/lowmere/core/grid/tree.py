@@ -4,8 +4,9 @@ Going up from the leaves, a branch's farms that are in no section yet form one i
 they pass to its parent. The head's last few borrow what they lack from the largest sections, or if those
 can't spare that, take in the smallest. So every total, and every difference of totals, covers whole sections.
 
-A branch with a section wholly below it is *summed*. Any other is held with no sum. Sections follow the wiring
-and the roster alone, and never a cap or who is present, since each farm that moves shows a step.
+A branch with a section wholly below it is *summed*, and only the MAX_SUMMED with the most farms may be. Any
+other is held with no sum. Sections follow the wiring and the roster alone, and never a cap or who is present,
+since each farm that moves shows a step.
 """
 
 from collections import Counter
@@ -29,13 +30,22 @@ class Tree:
 
     def __init__(self, parents: Mapping[str, str], places: Sequence[str]) -> None:
         """`parents` is by branch, and `places` has each site's innermost branch."""
-        self._parents, self._places = parents, places
         self._paths = {name: path_of(parents, name) for name in (HEAD, *parents)}
-        self._downwards = sorted(self._paths, key=lambda name: (len(self._paths[name]), name))
-        least = LEAST_SECTION
-        while len(summed := self._above(homes := self._homes(least))) > MAX_SUMMED:
-            least += least // LEAST_SECTION
-        self.summed = tuple(name for name in self._downwards if name in summed)  # parents first
+        downwards = sorted(parents, key=lambda name: (len(self._paths[name]), name))
+        pools, under = Counter(places), Counter(name for place in places for name in self._paths[place])
+        largest, sizes = sorted(downwards, key=under.__getitem__, reverse=True)[:MAX_SUMMED], {}
+        for name in reversed(downwards):
+            if name in largest and pools[name] >= LEAST_SECTION:
+                sizes[name] = pools[name]
+            else:
+                pools[parents[name]] += pools[name]
+        home_of = {name: next(filter(sizes.get, path), HEAD) for name, path in self._paths.items()}
+        homes, lent = [home_of[place] for place in places], _lent(sizes, pools[HEAD])
+        for row, home in enumerate(homes if lent.total() else ()):
+            if lent[home]:
+                homes[row], lent[home] = HEAD, lent[home] - 1
+        summed = {name for home in set(homes) for name in self._paths[home]}
+        self.summed = tuple(name for name in downwards if name in summed)  # parents first
         self._numbers = {name: number for number, name in enumerate((HEAD, *self.summed))}
         self.sections = tuple(map(self._numbers.__getitem__, homes))  # by site: 0, or as in `summed` from 1
 
@@ -50,24 +60,6 @@ class Tree:
     def nearest_summed(self, branch_id: str) -> str:
         """The first summed branch on a path, or else the head."""
         return next((name for name in self.path(branch_id) if name in self._numbers), HEAD)
-
-    def _homes(self, least: int) -> list[str]:
-        """By site, the branch in whose section it is."""
-        pools, sizes = Counter(self._places), {}
-        for name in reversed(self._downwards[1:]):
-            if pools[name] >= least:
-                sizes[name] = pools[name]
-            else:
-                pools[self._parents.get(name, HEAD)] += pools[name]
-        home_of = {name: next(filter(sizes.get, path), HEAD) for name, path in self._paths.items()}
-        homes, lent = [home_of[place] for place in self._places], _lent(sizes, pools[HEAD])
-        for row, home in enumerate(homes):
-            if lent[home]:
-                homes[row], lent[home] = HEAD, lent[home] - 1
-        return homes
-
-    def _above(self, homes: Sequence[str]) -> set[str]:
-        return {name for home in set(homes) for name in self._paths[home]}
 
 
 def _lent(sizes: Mapping[str, int], at_head: int) -> Counter[str]:

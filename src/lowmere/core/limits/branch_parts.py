@@ -12,7 +12,7 @@ On export, a farm holds its part however long it is cut off. So a part falls at 
 no farm can still hold. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 from msgspec import UNSET
@@ -24,6 +24,7 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import ChargeLimit, RoundInputs, SiteLimit
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
+from lowmere.core.limits.export import unproved_by_branch_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState, load_state
@@ -50,15 +51,9 @@ def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> Round
     if not feeder.branches:
         return outlook
     state, summed = load_state(merge_state), feeder.tree.summed
-    site_limits = (
-        each._replace(parts=_within(each.parts, state.export_parts.get(each.branch_id, {})))
-        if each.branch_id
-        else each
-        for each in outlook.site_limits or ()
-    )
     return replace(
         outlook,
-        site_limits=tuple(site_limits) or UNSET,
+        site_limits=tuple(_site_limits(outlook, feeder, state)) or UNSET,
         charge_limits=tuple(_charge_limits(outlook, feeder, state)) or UNSET,
         branches=tuple(each for each in outlook.branches if each[0] in summed),
         branch_caps=tuple(each for each in outlook.branch_caps if each[0] in summed),
@@ -67,8 +62,15 @@ def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> Round
     )
 
 
-def _within(parts: Collection[tuple[str, float]], held: Mapping[str, float]) -> tuple[tuple[str, float], ...]:
-    return tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in parts)
+def _site_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[SiteLimit]:
+    """With no part above what its farm may hold. Farms show that they curtail only under a usual cap."""
+    unproved_kw = unproved_by_branch_kw(feeder, state)
+    for limit in outlook.site_limits or ():
+        if name := limit.branch_id:
+            held = state.export_parts.get(name, {})
+            parts = tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in limit.parts)
+            limit = limit._replace(parts=parts, unlimited_kw=limit.unlimited_kw + unproved_kw.get(name, 0.0))
+        yield limit
 
 
 def _charge_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[ChargeLimit]:
@@ -117,15 +119,15 @@ def may_be_signalled(feeder: Feeder, merge_state: bytes, outlook: RoundInputs) -
 
     A grant outlasts its signal, so that goes for the next slot too.
     """
-    may = np.ones((DAY, len(feeder.installed_sites)), bool)
-    if outlook.charge_limits:
-        state = load_state(merge_state)
-        first = state.charge_limits_from
-        limits_kw, slots = outlook.charge_limits_kw(first, BID_SPAN), slots_from(first)[: BID_SPAN - 1]
-        for column, site in enumerate(feeder.installed_sites):
-            if (limit_kw := limits_kw.get(site.site_id)) is not None:
-                may[:, column] = False
-                if told := state.charge_limits.get(site.site_id):
-                    holds = unpack(told).clip(0) <= unpack(pack(limit_kw)).clip(0)
-                    may[slots, column] = holds[:-1] & holds[1:]
+    if not outlook.charge_limits:
+        return np.broadcast_to(True, (DAY, len(feeder.installed_sites)))
+    state, may = load_state(merge_state), np.ones((DAY, len(feeder.installed_sites)), bool)
+    first = state.charge_limits_from
+    limits_kw, slots = outlook.charge_limits_kw(first, BID_SPAN), slots_from(first)[: BID_SPAN - 1]
+    for column, site in enumerate(feeder.installed_sites):
+        if (limit_kw := limits_kw.get(site.site_id)) is not None:
+            may[:, column] = False
+            if told := state.charge_limits.get(site.site_id):
+                holds = unpack(told).clip(0) <= unpack(pack(limit_kw)).clip(0)
+                may[slots, column] = holds[:-1] & holds[1:]
     return may

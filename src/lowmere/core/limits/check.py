@@ -36,6 +36,7 @@ from lowmere.core.limits.envelope import (
     within,
 )
 from lowmere.core.limits.export import (
+    branch_export_alarms,
     export_alarms,
     export_binds,
     export_room,
@@ -205,7 +206,8 @@ def check_round(
         )
         + alarms.beyond_connections(farms)
         + sums.notices
-        + short,
+        + short
+        + branch_export_alarms(feeder, state),
         over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.is_over_listing)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
     )

@@ -86,7 +86,8 @@ def with_export_shares(
     """
     if feeder.export_cap_kw is None:
         state = replace(state, issued_export_shares={}, export_shares={}, export_cap_kw=None)
-        return replace(state, needed_solar_kw={}, held_needs={}, curtailing=())
+        curtailing = state.curtailing if any(b.export_cap_kw is not None for b in feeder.branches) else ()
+        return replace(state, needed_solar_kw={}, held_needs={}, curtailing=curtailing)
     known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
     state = replace(state, needed_solar_kw={name: known[name] for name in _names(feeder) if name in known})
     ids, size_kw, shared_kw = farms.site_ids, _curtailable_kw(feeder, state), _shared_kw(feeder, state)
@@ -193,6 +194,26 @@ def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tu
         alarm = Alarm(AlarmKind.BRANCH_NEEDS_SOLAR if name else AlarmKind.FEEDER_NEEDS_SOLAR, text)
         found.append(on_branch(name, alarm) if name else alarm)
     return tuple(found)
+
+
+def unproved_by_branch_kw(feeder: Feeder, state: CheckState) -> dict[str, float]:
+    """By branch with a usual export cap: the connections of its farms that have yet to curtail."""
+    each_kw = _unproved_kw(feeder, state)
+    return {
+        branch.branch_id: sum(each_kw.get(site.site_id, 0.0) for site in feeder.sites_under(branch.branch_id))
+        for branch in feeder.branches
+        if branch.export_cap_kw is not None
+    }
+
+
+def branch_export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
+    """Names those farms, on the branch where they leave the least of its export cap."""
+    unproved_kw = unproved_by_branch_kw(feeder, state)
+    if not (capped := [each for each in feeder.branches if unproved_kw.get(each.branch_id)]):
+        return ()
+    worst = min(capped, key=lambda each: (each.export_cap_kw or 0.0) - unproved_kw[each.branch_id])
+    found = _not_curtailing(feeder.on_branch(worst), state, worst.export_cap_kw or 0.0)
+    return tuple(on_branch(worst.branch_id, alarm) for alarm in found)
 
 
 def _held_needs(feeder: Feeder, state: CheckState, checked: Bools) -> Iterator[tuple[str, bytes]]:
