@@ -270,9 +270,21 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
             )
             sampled[i, 0], sampled[i, 1] = (load_kw[i] + power_kw[i]) * noise[0, i], power_kw[i] * noise[1, i]
             to_kwh = _KWH / 2 + max(want[i], 0.0) * award_kw[i] * max(900 - now_s % 900, 6.0) / 3600
-            targets = Targets(0.0 if want[i] < 0 else np.inf, 0.0, to_kwh, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
+            targets = Targets(
+                0.0 if want[i] < 0 else np.inf, 0.0, to_kwh, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, np.inf
+            )
             bounds = Bounds(
-                allowance_kw[i], import_kw[i], np.inf, import_kw[i], 0.0, np.inf, 0.0, 0.0, np.inf, -np.inf
+                allowance_kw[i],
+                import_kw[i],
+                np.inf,
+                import_kw[i],
+                0.0,
+                np.inf,
+                0.0,
+                0.0,
+                np.inf,
+                -np.inf,
+                0.0,
             )
             inputs = StepInputs(targets, bounds, BatteryParams(_KWH, battery_kw[i], 1.0, 0.0))
             figures = sampled[i, 0], 0.0, sampled[i, 1], _KWH / 2

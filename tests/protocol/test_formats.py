@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from msgspec import inspect
 
+from lowmere.core.grid.billing import DemandCharge, DemandTariff
 from lowmere.core.grid.cap_schedule import CapSchedule, Period
 from lowmere.core.grid.repeating_tariff import Rate, RepeatingTariff
 from lowmere.core.grid.site import Feeder
@@ -69,6 +70,9 @@ RATES = "Europe/Dublin", 0.5, 0.25, (Rate("23:00", "08:00", ("sat",), (1,), 0.12
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {
     Rate: RATES[-1][0],
+    DemandTariff: DemandTariff(
+        "Europe/Dublin", (DemandCharge("17:00", "19:00", price_per_kw=7.5, least_kw=30.0),)
+    ),
     RepeatingTariff: RepeatingTariff(*RATES),
     TariffTerms: TariffTerms(*RATES, DayAhead("entsoe", "BE", 1.5, 0.75), "EUR"),
     CapSchedule: CapSchedule((Period("23:00", "08:00", ("sat",), (1,), cap_kw=0.5),), "Europe/Dublin"),
