@@ -12,6 +12,7 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
+from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.messages import (
     Ack,
     FromFarm,
@@ -87,6 +88,7 @@ class Owner:
         guard: ClockGuard | None = None,
         fences: FenceReader | None = None,
         deals: DealWindow | None = None,
+        groups: TickGroups | None = None,
         tell_meters: Callable[[Compare | None], None] = lambda compare: None,
         on_change: Callable[[], None] = lambda: None,
     ) -> None:
@@ -111,7 +113,8 @@ class Owner:
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.datagrams = DatagramLink(feeder_id, fence, clock, own, self._served)
         self.signals: SignalSender | None = None  # while there is a machine
-        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.live_loop, tell_meters, deals)
+        shared = tell_meters, deals, groups
+        self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.live_loop, *shared)
         self._relays, self.live_sum.send_datagrams = self.live_sum.relays, self.datagrams.send
         self._meters_revision = 0
         self._config: tuple[tuple[int, int], RoundConfig] | None = None

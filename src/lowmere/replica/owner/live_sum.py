@@ -19,6 +19,7 @@ from lowmere.core.protocol.live_sum.owner import OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.polled.either import EitherSum
 from lowmere.core.protocol.live_sum.record import SumRecord
+from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.meter_messages import Compare, Excess
 from lowmere.core.protocol.relay.messages import LiveFromRelay
 from lowmere.core.protocol.replica_list import Credentials
@@ -49,9 +50,11 @@ class LiveSum:
         live_loop: FeederLoop,
         tell_meters: Callable[[Compare | None], None],
         window: DealWindow | None = None,
+        groups: TickGroups | None = None,
     ) -> None:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
         self._feeder_id, self._fence, self._clock, self._window = feeder_id, fence, clock, window
+        self._groups = groups or TickGroups()
         self._start(lambda: False, 1, b"", SumRecord())
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
@@ -128,6 +131,7 @@ class LiveSum:
         """Stop for good, and leave the deals' window to the worker's other feeders."""
         self.signals = None
         self.machine.follow(self._clock.uptime_s(), None)
+        self._groups.leave(self.machine.carried)
 
     def follow(self) -> None:
         """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""
@@ -200,6 +204,8 @@ class LiveSum:
         if reading and (plan := self.machine.plan):
             self.on_reading(reading := reading._replace(taken_s=self._on_feeders_clock(reading.taken_s)))
             self.absences.note(plan.site_ids, reading)
+            if reading.is_timed:
+                self.machine.join_group(self._clock.uptime_s(), self._groups)
         self._flush()
 
     def _has_lease(self) -> bool:

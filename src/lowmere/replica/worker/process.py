@@ -11,6 +11,7 @@ from pathlib import Path
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.differences import Differences
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
+from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.messages import Hello, Rejected, Renew, TryAnother, Welcome, from_farm
 from lowmere.core.protocol.settings import Timings
 from lowmere.replica.config import ReplicaConfig
@@ -95,7 +96,7 @@ class Worker:
         self._heartbeats = HeartbeatSender(self._client, self._id)
         self._fences = FenceReader(self._client)
         self._notices, self._is_stopping = Notices(self._take_changes), False
-        self._deals = DealWindow()
+        self._deals, self._tick_groups = DealWindow(), TickGroups()
         self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
@@ -270,6 +271,7 @@ class Worker:
             ),
             fences=self._fences,
             deals=self._deals,
+            groups=self._tick_groups,
             tell_meters=partial(self._meters.tell, feeder_id),
             on_change=self._claim,
         )

@@ -26,6 +26,7 @@ from lowmere.core.protocol.live_sum.presence import Presence
 from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, context_of
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
 from lowmere.core.protocol.live_sum.tick import EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
+from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.relay.messages import LiveFromRelay, TickFromRelay, ToRelay
 from lowmere.core.secagg.live.shares import Seat, Terms
 from lowmere.core.secagg.live.values import SumReading
@@ -127,6 +128,14 @@ class OwnerLiveSum:
         self._count_ticks(now_s)
         self._presence.renumber(self._clock.tick)
         self._send_timing(now_s, list(self._presence.connected))
+
+    def join_group(self, now_s: float, groups: TickGroups) -> None:
+        """Bring the next tick nearer to those of its group. Call it only once this tick has its sum."""
+        farms = len(self.deals.plan.site_ids) if self.deals.plan else 0
+        lead_s = groups.lead_s(self, farms, self._clock.began_s)
+        if lead_s and now_s + REPORT_WAIT_S < self._clock.next_s - lead_s:
+            self._clock.began_s -= lead_s
+            self._send_timing(now_s, sorted(self._presence.answering()))
 
     def joined(self, now_s: float, card: SignedMaskKey, ready: Ready, relay: str) -> None:
         """A farm has a new session, through this relay."""

@@ -10,6 +10,7 @@ from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Re
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.polled.owner import PolledSum
+from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.relay.messages import LiveFromRelay, ToRelay
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -68,6 +69,11 @@ class EitherSum:
         self.plan = plan
         for kind in dict.fromkeys([self._in_use, self._wanted]):
             kind.follow(now_s, plan)
+
+    def join_group(self, now_s: float, groups: TickGroups) -> None:
+        """As `OwnerLiveSum.join_group`. Polled ticks stay where they are."""
+        if self._in_use is self.carried:
+            self.carried.join_group(now_s, groups)
 
     def joined(self, now_s: float, card: SignedMaskKey, ready: Ready, relay: str) -> None:
         """A farm has a new session, through this relay."""
