@@ -12,7 +12,7 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
 from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.replica.owner.feeder_owner import Owner
-from lowmere.replica.owner.signal_sender import LEASE_S, RENEW_S
+from lowmere.replica.owner.fence_reader import LEASE_S, RENEW_S
 from lowmere.replica.signer.signing import Signer
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable

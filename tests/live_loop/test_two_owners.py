@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from lowmere.core.live.ledger import Ledger
-from lowmere.replica.owner.signal_sender import LEASE_S
+from lowmere.replica.owner.fence_reader import LEASE_S
 from tests.live_loop.feeder_model import BOTH, CAP_KW, CARRYING, FeederModel
 
 BATTERY_KW, RESPONSE_S, TAKEOVER_S = np.full(10, 50.0), 10.0, 1000.0

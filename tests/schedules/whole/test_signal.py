@@ -21,7 +21,7 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.checker.signals import issued_s
 from lowmere.meter.config import read_meter_config
-from lowmere.replica.owner.signal_sender import LEASE_S
+from lowmere.replica.owner.fence_reader import LEASE_S
 from lowmere.runtime.pki.websocket import open_websocket, receive_bytes
 from tests.schedules import workload
 from tests.schedules.history import FarmSaid, OwnerSaid

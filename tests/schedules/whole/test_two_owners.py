@@ -7,7 +7,7 @@ import pytest
 
 from lowmere.core.protocol.live_sum.messages import EntryPiece, TickReport
 from lowmere.core.protocol.signal_messages import Signal
-from lowmere.replica.owner.signal_sender import LEASE_S
+from lowmere.replica.owner.fence_reader import LEASE_S
 from tests.schedules.history import FarmHeard, FarmSaid, OwnerSaid, TookOver
 from tests.schedules.whole.scenario import Fault
 from tests.schedules.whole.test_datagrams import unsignalled, until_all_have_every_key

@@ -25,7 +25,6 @@ from lowmere.core.protocol.messages import (
     ToFarm,
 )
 from lowmere.core.protocol.meter_messages import ToMeter
-from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.link.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
 from lowmere.replica.link.batches import MAX_BATCH_BYTES, Wire
 from lowmere.replica.link.coalescing import Coalescer
@@ -43,12 +42,6 @@ MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say, beyond
 MAX_UNPROVEN_BYTES = 128 * 2**10  # received, until the register has accepted the key
 MAX_ANSWERED_BYTES = 256 * 2**10  # A longer message closes the connection.
 WORKERS_PATH = "/link"
-# A line that is cut closes nothing. These count a relay's looks, one a second, so its pause names no farm.
-# A sound farm reports at every tick, so it is pinged only once a report is overdue.
-PING_AFTER_LOOKS = round(TICK_S) + 2
-SILENT_AFTER_LOOKS = PING_AFTER_LOOKS + 4
-IDLE_LOOKS = 60  # more, for a farm that reports by datagram, and so only pings its connection now and then
-_PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
@@ -116,7 +109,7 @@ class PeerSocket:
         self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
         self.key_der = public_der(peer_key(transport))
         self._burst_bytes = self._longest_burst_bytes = 0  # of long messages, in one turn of the event loop
-        self._quiet_looks = 0
+        self.count_silence_by(int)
         self.count_rate_by(time.monotonic)
 
     @property
@@ -128,6 +121,10 @@ class PeerSocket:
         """Apply the limit on messages a second by this clock, from now on."""
         self._uptime_s, self._messages, self._counted_since_s = uptime_s, 0, uptime_s()
 
+    def count_silence_by(self, looks: Callable[[], int]) -> None:
+        """Note this count in `heard_look`, now and at each message."""
+        self._looks, self.heard_look = looks, looks()
+
     async def receive(self) -> FromFarm | Rejected | None:
         """As `receive_bytes`, but the message is decoded."""
         data = await self.receive_bytes()
@@ -138,7 +135,7 @@ class PeerSocket:
         while True:
             await self._throttle()
             message = await self._websocket.receive()
-            self._quiet_looks = 0
+            self.heard_look = self._looks()
             self._on_message()
             if message.type is WSMsgType.PING:
                 self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
@@ -155,14 +152,6 @@ class PeerSocket:
         if message.type is WSMsgType.TEXT:
             return Rejected(0, "malformed", "messages are binary")
         return bytes(message.data)
-
-    def look_for_silence(self, *, sends_datagrams: bool = False) -> bool:
-        """Ping a peer that has been quiet, and return whether it is silent. Call it once a second."""
-        self._quiet_looks += 1
-        looks = self._quiet_looks - sends_datagrams * IDLE_LOOKS
-        if looks == PING_AFTER_LOOKS:
-            self.write(_PING)
-        return looks > SILENT_AFTER_LOOKS
 
     def reject(self, answer: Rejected) -> None:
         """Send a rejection, and log the peer if no honest farm would have earned it."""

@@ -1,6 +1,5 @@
 """An owner's datagrams: its `FarmRoutes`, joined to the register, the clock and the links to the relays."""
 
-import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
 from typing import NoReturn, cast
@@ -15,6 +14,7 @@ from lowmere.core.protocol.signal_messages import Signal
 from lowmere.replica.link.batches import Link
 from lowmere.replica.owner.roster_sync import is_shut_out
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.credentials import Register
 
 LOOK_S = 1.0
@@ -45,7 +45,7 @@ class DatagramLink:
     async def run(self) -> NoReturn:
         """Look for silent farms, until cancelled."""
         while True:
-            await asyncio.sleep(LOOK_S)
+            await sleep_to_multiple(LOOK_S)
             self.follow_register()
             self.routes.look(self._clock.uptime_s())
             self._flush()

@@ -146,7 +146,7 @@ class Owner:
             self.live_sum.absences.record, sum_record = await self._log.live_sum()
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.live_loop.inherit(self._clock.now_s(), last.loop)
-            lease = Lease(partial(self._fences.confirm, self.feeder_id, self.fence), self.clock_check.read)
+            lease = Lease(self._fences, self.feeder_id, self.fence, self.clock_check.read)
             parts = self.live_loop, lease, self._clock, self.connections, self.datagrams
             self.signals = signals = SignalSender(self.feeder_id, self.fence, self._own.key, *parts)
             async with asyncio.TaskGroup() as tasks:

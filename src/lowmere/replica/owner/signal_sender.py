@@ -5,9 +5,7 @@ What a round says is stored first, so the fence stops an old owner. The live sig
 this instead. It is no etcd lease: nothing waits for it to end, and a new owner may start while it runs.
 """
 
-import asyncio
-import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Callable, Mapping
 from itertools import compress
 
 import numpy as np
@@ -17,29 +15,25 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.protocol.signal import sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer
 from lowmere.replica.owner.datagram_link import DatagramLink
+from lowmere.replica.owner.fence_reader import LEASE_S, FenceReader, Follower
 from lowmere.replica.ownership.clock_guard import ClockReading
 from lowmere.runtime.clock import Clock
 from lowmere.store.feeder_log import persist
-
-RENEW_S = 1.0
-LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
 
 
 class Lease:
     """Proof of ownership, held for LEASE_S from the start of each read that found the fence unchanged."""
 
     def __init__(
-        self, confirm_fence: Callable[[float], Awaitable[None]], read_clocks: Callable[[], ClockReading]
+        self, fences: FenceReader, feeder_id: str, fence: int, read_clocks: Callable[[], ClockReading]
     ) -> None:
-        """`confirm_fence` is given its deadline in seconds, and raises if it can't confirm."""
-        self._confirm_fence, self._read_clocks = confirm_fence, read_clocks
+        self._fences, self._claim, self._read_clocks = fences, (feeder_id, fence), read_clocks
         self._asked: ClockReading | None = None
 
     def is_held(self) -> bool:
@@ -49,17 +43,18 @@ class Lease:
 
     async def keep_renewed(self, on_renewed: Callable[[], None]) -> None:
         """Renew until cancelled. Raises Fenced once another owner has the feeder."""
-        while True:
-            await persist(self._renew)
-            on_renewed()
-            # At whole seconds, so that all of a worker's owners ask together. A timer may be a little early.
-            now_s = asyncio.get_running_loop().time()
-            await asyncio.sleep(RENEW_S * math.ceil(now_s / RENEW_S + 0.01) - now_s)
 
-    async def _renew(self, wait_s: float) -> None:
+        def on_confirmed(asked: ClockReading) -> None:
+            self._asked = asked
+            on_renewed()
+
+        on_confirmed(await persist(self._confirm))
+        await self._fences.follow(Follower(*self._claim, self._read_clocks, on_confirmed))
+
+    async def _confirm(self, wait_s: float) -> ClockReading:
         asked = self._read_clocks()
-        await self._confirm_fence(min(wait_s, LEASE_S))
-        self._asked = asked
+        await self._fences.confirm(*self._claim, min(wait_s, LEASE_S))
+        return asked
 
 
 def binding_branch(loop: FeederLoop, farms: Bools) -> str:

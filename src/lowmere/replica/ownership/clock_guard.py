@@ -18,6 +18,7 @@ from lowmere.store.recovery_marker import first_unused_round
 
 SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
 WITNESSES = 3  # the fewest farms whose clocks can put ours in doubt, and keep changes from being made
+SAME_S = 0.75  # A clock that seems to have moved by less has not: a farm's word can take that long to come.
 LATE_ROUNDS = 0.5  # A replica whose clock is slow by less than this still signs each round in time.
 
 
@@ -72,6 +73,12 @@ def would_skip_rounds(last_round: int, settings: Settings, now_s: float) -> bool
     return last_round > 0 and late_s >= max(settings.round_s, MAX_SKEW_S)
 
 
+class _Verdict(NamedTuple):
+    roster: Collection[str]
+    offset_s: float  # of our clock
+    is_upheld: bool | None
+
+
 class ClockGuard:
     """One owner's evidence about its clock: the last round, a jump, farms' clocks and the operator's word."""
 
@@ -91,13 +98,15 @@ class ClockGuard:
         self._farm_offsets_s: dict[str, float] = {}  # each one's wall clock less our monotonic one
         self._newest_farm_s = -math.inf
         self._median_offset_s: float | None = None  # of those, until one changes
+        self._verdict: _Verdict | None = None  # likewise
 
     def heard(self, site_id: str, wall_s: float, monotonic_s: float) -> None:
         """Note the time by a farm's clock. A farm has one vote, and NaN is none."""
-        if math.isfinite(wall_s):
+        known_s, offset_s = self._farm_offsets_s.get(site_id, math.inf), wall_s - monotonic_s
+        if math.isfinite(wall_s) and abs(offset_s - known_s) > SAME_S:
             if site_id not in self._farm_offsets_s:
                 self._newest_farm_s = monotonic_s
-            self._farm_offsets_s[site_id], self._median_offset_s = wall_s - monotonic_s, None
+            self._farm_offsets_s[site_id], self._median_offset_s, self._verdict = offset_s, None, None
 
     def doubt(self, now: ClockReading, settings: Settings, last_round: int, roster: Collection[str]) -> str:
         """Why no round may be opened now, for the operator to read. It is empty if one may."""
@@ -150,9 +159,15 @@ class ClockGuard:
 
     def is_upheld(self, now: ClockReading, roster: Collection[str]) -> bool | None:
         """Whether most farms that have told their time agree with ours; None if too few say either."""
-        gaps_s = self._gaps_s(now, roster)
-        against = sum(gap_s >= MAX_SKEW_S for gap_s in gaps_s)
-        return 2 * against <= len(gaps_s) if max(against, len(gaps_s) - against) >= WITNESSES else None
+        last = self._verdict
+        if not last or last.roster is not roster or abs(last.offset_s - now.offset_s) > SAME_S:
+            gaps_s = self._gaps_s(now, roster)
+            against = sum(gap_s >= MAX_SKEW_S for gap_s in gaps_s)
+            is_told = max(against, len(gaps_s) - against) >= WITNESSES
+            last = self._verdict = _Verdict(
+                roster, now.offset_s, 2 * against <= len(gaps_s) if is_told else None
+            )
+        return last.is_upheld
 
     def is_out(self, now: ClockReading, settings: Settings, roster: Collection[str], rounds: float) -> bool:
         """Whether most farms' clocks differ from ours, by less than so many rounds."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from lowmere.replica.link import messages as wire
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.gateway import PeerSocket
+from lowmere.replica.relay.silence import SilenceWatch
 from lowmere.replica.relay.sums import RelaySums
 
 
@@ -19,6 +20,11 @@ class LinkedWorker:
     clients: dict[int, "Client"] = field(default_factory=dict)  # by session
     sums: dict[tuple[str, int], RelaySums] = field(default_factory=dict)  # by each claim's feeder and fence
     silent: frozenset[int] = frozenset()  # sessions
+    watch: SilenceWatch = field(default_factory=SilenceWatch)
+
+    def socket_of(self, session: int) -> PeerSocket | None:
+        """The connection of a session that has not ended."""
+        return client.socket if (client := self.clients.get(session)) else None
 
     def is_for_meter(self, message: wire.LinkMessage) -> bool:
         """Whether it is a frame for peers that are no farms in a session."""

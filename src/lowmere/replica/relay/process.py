@@ -115,7 +115,8 @@ class Relay:
             farms = sum(len(feeder.farms) for feeder in self._feeders.values())
             self._pong = frame(Pong(rest_s=farms // PINGS_PER_S))
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
-            for feeder in self._feeders.values():
+            is_in_minority = self._is_in_minority()
+            for feeder in [each for each in self._feeders.values() if is_in_minority or not each.owner]:
                 feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
                 for farm in list(feeder.farms) if self._is_abandoned(feeder) else ():
                     self._send_away(farm)
@@ -125,14 +126,7 @@ class Relay:
         while True:
             await asyncio.sleep(SILENCE_LOOK_S)
             for worker in self._workers.values():
-                farms = (each for each in worker.clients.values() if each.sums)
-                takes_datagrams = bool(worker.claims and worker.claims.takes_datagrams)
-                silent = frozenset(
-                    farm.session
-                    for farm in farms
-                    if farm.socket.look_for_silence(sends_datagrams=takes_datagrams and farm.sends_datagrams)
-                )
-                if silent != worker.silent:
+                if (silent := worker.watch.look(worker.socket_of)) != worker.silent:
                     worker.silent = silent
                     self._tell_of_lost([worker])
 
@@ -282,11 +276,13 @@ class Relay:
 
         If most replicas have no quorum, none has. Farms then stay, or all would shake hands for nothing.
         """
-        claims = [worker.claims for worker in self._workers.values() if worker.claims]
-        is_in_minority = len({claim.worker.replica for claim in claims}) < self._kept.replicas.majority
+        claims = (worker.claims for worker in self._workers.values() if worker.claims)
         if feeder.owner:
-            return is_in_minority and all(claim.has_missed_a_beat for claim in claims)
-        return is_in_minority or feeder.ownerless_beats > OWNERLESS_BEATS
+            return self._is_in_minority() and all(claim.has_missed_a_beat for claim in claims)
+        return self._is_in_minority() or feeder.ownerless_beats > OWNERLESS_BEATS
+
+    def _is_in_minority(self) -> bool:
+        return len({replica for replica, _ in self._workers}) < self._kept.replicas.majority
 
     # Workers.
 
@@ -322,6 +318,8 @@ class Relay:
                 client.socket.admit()
                 if (feeder := client.feeder) and feeder.owner:
                     client.sums = worker.sums[feeder.feeder_id, feeder.owner[1]]
+                    by_udp = client.sends_datagrams and bool(worker.claims and worker.claims.takes_datagrams)
+                    worker.watch.add(client.session, client.socket, sends_datagrams=by_udp)
             case wire.ForRelay() if sums := worker.sums.get((message.feeder_id, message.fence)):
                 sums.from_owner(message.message)
             case wire.HangUp() if client := worker.clients.get(message.session):

@@ -67,6 +67,12 @@ class ReportRecorder:
         self._revisions: tuple[int, int] | None = None  # of the register, when all was last stored
         self._writer, self._written_s = OrderedWriter(client, owner.fence), -math.inf
 
+    @property
+    def has_news(self) -> bool:
+        """Whether `record` may have anything to do."""
+        register = self._owner.roster_sync.register
+        return bool(register and (self._owner.new_reports or register.revisions != self._revisions))
+
     async def record(self) -> None:
         """Store the reports if they have changed, at most every WRITE_EVERY_S."""
         owner, machine, register = self._owner, self._owner.machine, self._owner.roster_sync.register
@@ -77,7 +83,7 @@ class ReportRecorder:
             owner.live_loop.responses.inherit(
                 {site_id: each.response_s for site_id, each in self._reports.items()}
             )
-        if not owner.new_reports and register.revisions == self._revisions:
+        if not self.has_news:
             return
         new, owner.new_reports, self._revisions = owner.new_reports, {}, None
         too_old = machine.participants.not_upgraded

@@ -27,6 +27,7 @@ EVERY_S = 1.0  # between looks. Only what has changed is written.
 REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
 AT_ONCE = 32  # feeders, whose writes then share a request
 
+_State = tuple[int, str, int, bool | None]  # a change in which ends a rest
 _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
     Phase.COLLECTING: "collecting",
     Phase.SEALING: "collecting",
@@ -81,7 +82,7 @@ async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]])
     while True:
         await asyncio.sleep(EVERY_S)
         recorders = {owner: recorders.get(owner) or ProgressRecorder(client, owner) for owner in owners()}
-        due = list(recorders)
+        due = [owner for owner, recorder in recorders.items() if recorder.has_news]
         for first in range(0, len(due), AT_ONCE):  # Farms' messages get through in between.
             await asyncio.gather(*map(record, due[first : first + AT_ONCE]))
 
@@ -95,24 +96,23 @@ class ProgressRecorder:
         self._written: dict[str, Struct] = {}
         self._writer = OrderedWriter(client, owner.fence)
         self._reports = ReportRecorder(client, owner)
-        self._rested_state: tuple[int, str, int, bool | None] | None = None
+        self._rested_state: _State | None = None
         self._rested_until_s = 0.0
+
+    @property
+    def has_news(self) -> bool:
+        """Whether `record` may have anything to do."""
+        machine = self._owner.machine
+        return bool(machine and (self._reports.has_news or not self._is_resting(self._state(machine))))
 
     async def record(self) -> None:
         """Store whatever has changed since the last call."""
         await self._reports.record()
         if not (machine := self._owner.machine):
             return
-        clock = self._owner.clock_check
-        is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
-        state = (
-            machine.round,
-            self._owner.clock_check.doubt,
-            len(self._owner.unheard) + len(self._owner.datagrams.routes.silent),
-            is_upheld,
-        )
-        if state == self._rested_state and time.monotonic() < self._rested_until_s:
+        if self._is_resting(state := self._state(machine)):
             return
+        is_upheld = state[-1]
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
         held = dict.fromkeys(machine.participants.not_upgraded, 0)  # No outcome ends their fallback.
@@ -138,6 +138,14 @@ class ProgressRecorder:
             self._written = records
         elif machine.idle:
             self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
+
+    def _state(self, machine: RoundMachine) -> _State:
+        owner, clock = self._owner, self._owner.clock_check
+        is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
+        return machine.round, clock.doubt, len(owner.unheard) + len(owner.datagrams.routes.silent), is_upheld
+
+    def _is_resting(self, state: _State) -> bool:
+        return state == self._rested_state and time.monotonic() < self._rested_until_s
 
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
         """Each farm's last acknowledged round, by the last owner's record. Farms that connect correct it."""
