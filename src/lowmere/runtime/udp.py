@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any
+
+from msgspec import Struct
 
 MOST_BYTES = 2048
 READS_PER_TURN = 4096  # of the event loop, so that a flood leaves time for other work
@@ -13,7 +15,7 @@ _IP_PKTINFO = 8  # Linux's, which Python names only from 3.12
 _REACHED_BYTES = socket.CMSG_SPACE(20)
 
 
-class Source(NamedTuple):
+class Source(Struct, frozen=True, gc=False):
     """Where a datagram came from."""
 
     port: socket.socket
@@ -22,8 +24,10 @@ class Source(NamedTuple):
 
     def send(self, data: bytes) -> None:
         """Reply, from the address that was reached. A sender's router would drop a reply from another."""
-        with contextlib.suppress(OSError):
+        try:
             self.port.sendmsg([data], self.reached, 0, self.address)
+        except OSError:
+            return
 
 
 @contextlib.contextmanager
@@ -61,13 +65,19 @@ def client(take: Callable[[bytes], None]) -> Iterator[Callable[[str, int, bytes]
 
 @contextlib.contextmanager
 def _reading(family: socket.AddressFamily, take: Callable[[bytes, Source], None]) -> Iterator[socket.socket]:
+    last_reached: list[tuple[int, int, bytes]] = []
+    reply_from = last_reached
+
     def read() -> None:
+        nonlocal last_reached, reply_from
         for _ in range(READS_PER_TURN):
             try:
                 data, reached, _, address = opened.recvmsg(MOST_BYTES, _REACHED_BYTES)
             except OSError:
                 return
-            take(data, Source(opened, address, list(map(_by_any_interface, reached))))
+            if reached != last_reached:
+                last_reached, reply_from = reached, list(map(_by_any_interface, reached))
+            take(data, Source(opened, address, reply_from))
 
     loop = asyncio.get_running_loop()
     with socket.socket(family, socket.SOCK_DGRAM) as opened:

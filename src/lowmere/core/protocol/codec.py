@@ -75,23 +75,34 @@ def encode_as(value: object, format: int) -> bytes:
 
 def decode(data: bytes, kind: type[T]) -> T:
     """The value of this type that `encode` made, in this release or an earlier one. Raises Malformed."""
-    if not data or not data[0]:
-        raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 or higher")
-    if data[0] > (known := _latest_format(kind)):  # type: ignore[arg-type]
-        raise NewerFormat(data[0], known)
-    body = memoryview(data)[1:]
-    try:
-        if data[0] < known and (convert := _converter(kind, data[0])):  # type: ignore[arg-type]
-            value: T = convert(bytes(body))
-            return value
-        value = _decoder(kind).decode(body)  # type: ignore[arg-type]
-    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
-        raise Malformed(str(error)[:200]) from None
-    if data[0] > (known := _format_of(value)):  # of this member of a union
-        raise NewerFormat(data[0], known)
-    if data[0] < known and isinstance(value, Message):
-        raise Malformed(f"written in format {data[0]} by an earlier Lowmere, which must be upgraded")
-    return value
+    read: Callable[[bytes], T] = reader(kind)  # type: ignore[arg-type]
+    return read(data)
+
+
+@cache
+def reader(kind: Any) -> Callable[[bytes], Any]:
+    """`decode` for one type. Looking a union up takes longer than reading a short message."""
+    latest, unpack = _latest_format(kind), msgspec.msgpack.Decoder(kind).decode
+
+    def read(data: bytes) -> Any:
+        if not data or not (format := data[0]):
+            raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 or higher")
+        if format > latest:
+            raise NewerFormat(format, latest)
+        body = memoryview(data)[1:]
+        try:
+            if format < latest and (convert := _converter(kind, format)):
+                return convert(bytes(body))
+            value = unpack(body)
+        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+            raise Malformed(str(error)[:200]) from None
+        if format > (known := _format_of(value)):  # of this member of a union
+            raise NewerFormat(format, known)
+        if format < known and isinstance(value, Message):
+            raise Malformed(f"written in format {format} by an earlier Lowmere, which must be upgraded")
+        return value
+
+    return read
 
 
 def encode_json(value: Struct) -> bytes:
@@ -113,7 +124,6 @@ def _format_of(value_or_class: object) -> int:
     return getattr(value_or_class, "FORMAT", 1)
 
 
-@cache
 def _latest_format(kind: Any) -> int:
     """Of a type, or the highest of a union's."""
     return max(map(_format_of, (kind, *get_args(kind))))
@@ -123,8 +133,3 @@ def _latest_format(kind: Any) -> int:
 def _converter(kind: Any, format: int) -> Callable[[bytes], Any] | None:
     import_module(CONVERTERS_PACKAGE)
     return _converters.get((kind, format))
-
-
-@cache
-def _decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(kind)

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 PAUSE_S_PER_PEER = 10e-6
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.001, 0.02
+LONGEST_HOLD_S = 0.05  # of datagrams that have been read, while the event loop goes on
 QUIET_TURNS = 4  # of the event loop, in which the last message has been passed on
 
 
@@ -22,6 +23,10 @@ class Coalescer:
         self.is_behind: Callable[[], bool] = bool  # with what has come over links
         self._has_heard = asyncio.Event()
         self.note_message = self._has_heard.set
+
+    def hold_s(self) -> float:
+        """How long a batch of datagrams may wait for more: the part of a pause for which no loop may stop."""
+        return min(max(PAUSE_S_PER_PEER * self.peers() - LONGEST_PAUSE_S, 0.0), LONGEST_HOLD_S)
 
     async def run(self) -> NoReturn:
         """Pause after each burst of messages, until cancelled. A loop that is busy never pauses."""

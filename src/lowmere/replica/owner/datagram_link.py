@@ -1,10 +1,9 @@
 """An owner's datagrams: its `FarmRoutes`, joined to the register, the clock and the links to the relays."""
 
-import contextlib
 from collections.abc import Callable, Iterable
-from typing import NoReturn, cast
+from typing import NoReturn
 
-from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.codec import Malformed, encode, reader
 from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
@@ -19,6 +18,7 @@ from lowmere.store.credentials import Register
 
 LOOK_S = 1.0
 _REQUEST_BYTES = NAME_BYTES + 20  # on a link, roughly
+_read: Callable[[bytes], TickFromFarm] = reader(TickFromFarm)
 
 
 class DatagramLink:
@@ -91,9 +91,10 @@ class DatagramLink:
                 self._untimed.add(site_id)
                 continue
             self._untimed.discard(site_id)
-            with contextlib.suppress(Malformed):
-                message = decode(arrival.payload, cast(type[TickFromFarm], TickFromFarm))
-                heard.append((site_id, message, arrival.age_s + arrival.waited_s))
+            try:
+                heard.append((site_id, _read(arrival.payload), arrival.age_s + arrival.waited_s))
+            except Malformed:
+                continue
         self._flush()
         return heard
 

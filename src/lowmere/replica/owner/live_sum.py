@@ -14,7 +14,7 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickToFarm
+from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickFromFarm, TickReport, TickToFarm
 from lowmere.core.protocol.live_sum.owner import OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.polled.either import EitherSum
@@ -178,12 +178,16 @@ class LiveSum:
         """Take a message from a farm's session."""
         self._take(self.machine.received(self._clock.uptime_s(), site_id, message))
 
-    def received_datagrams(self, heard: Iterable[tuple[str, LiveFromFarm, float]]) -> None:
+    def received_datagrams(self, heard: Iterable[tuple[str, TickFromFarm, float]]) -> None:
         """Take farms' messages, each with its site and how long ago it reached a relay."""
-        now_s = self._clock.uptime_s()
+        now_s, reports = self._clock.uptime_s(), []
         for site_id, message, age_s in heard:
-            if reading := self.machine.received(now_s, site_id, message, age_s):
+            if isinstance(message, TickReport):
+                reports.append((site_id, message, age_s))
+            elif reading := self.machine.carried.received(now_s, site_id, message, age_s):
                 self._take(reading)
+        if reports:
+            self.machine.carried.received_reports(now_s, reports)
         self._flush()
 
     def relay_linked(self, name: str) -> None:

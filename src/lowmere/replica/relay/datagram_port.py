@@ -41,7 +41,7 @@ class DatagramPort:
         self._book = ReplyBook[udp.Source | PeerSocket](self._secret, secrets.token_bytes(NONCE_BYTES))
         self._claims: dict[Link, dict[str, FarmNames]] = {}  # by worker and feeder
         self._owners: dict[str, tuple[Link, int]] = {}  # by feeder: the highest claim, with its fence
-        self._waiting: dict[str, list[Arrival]] = {}  # by feeder, until this turn of the event loop ends
+        self._waiting: dict[str, list[Arrival]] = {}  # by feeder, until `flush`
         self.coalescer = Coalescer()  # of the whole relay
 
     async def run(self) -> NoReturn:
@@ -68,17 +68,18 @@ class DatagramPort:
 
     def take(self, data: bytes, sender: udp.Source | PeerSocket) -> None:
         """Take a datagram, from either transport. A connection carries only its own farm's."""
+        is_over_tls = not isinstance(sender, udp.Source)
         if not isinstance(sender, udp.Source) and not header_of(data).startswith(
             farm_name(self._cluster_key, sender.site_id, sender.fingerprint)
         ):
             return
-        taken = self._book.take(self._uptime_s(), data, sender, not isinstance(sender, udp.Source))
+        taken = self._book.take(self._uptime_s(), data, sender, is_over_tls)
         if isinstance(taken, bytes):
             _send(sender, taken)
         elif taken and taken[0] in self._owners:
             if not self._waiting:
-                asyncio.get_running_loop().call_soon(self.flush)
-                self.coalescer.note_message()
+                asyncio.get_running_loop().call_later(self.coalescer.hold_s(), self.flush)
+            self.coalescer.note_message()
             self._waiting.setdefault(taken[0], []).append(taken[1])
 
     def flush(self) -> None:

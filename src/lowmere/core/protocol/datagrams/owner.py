@@ -5,10 +5,12 @@ after the farm had sent it. So each reply tells the farm how old a signal can be
 """
 
 import math
-from collections import OrderedDict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
@@ -26,8 +28,7 @@ CROSSING_S = 0.5  # A request that lacks a signal so soon after it may only have
 OVERDUE_S = TICK_S + 0.25  # since a farm's last datagram
 
 
-@dataclass(slots=True)
-class _Route:
+class _Route(Struct, gc=False):
     header: bytes
     stamp: int
     heard_s: float
@@ -49,6 +50,7 @@ class _Farm:
     routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
     signalled: _Signalled | None = None
     has_session: bool = False
+    is_expected: bool = False  # It sends datagrams, and was not overdue at the last look.
     is_rerouting: bool = False  # Its relay has been lost, so it will ask another for its next signal.
 
 
@@ -61,12 +63,10 @@ class FarmRoutes:
         self._farms: dict[str, _Farm] = {}
         self._unanswered: dict[str, None] = {}  # the farms that have had no signal since their last datagram
         self._signalled_s = -math.inf
-        self._expected: OrderedDict[str, None] = (
-            OrderedDict()
-        )  # the farms to hear from, longest unheard first
+        self._all_heard_s = math.inf  # Every farm that is expected has been heard since.
         self._overdue: dict[str, None] = {}  # at the last look
         self.silent: set[str] = set()
-        self._outbox: dict[tuple[str, bytes, bool], list[tuple[bytes, int]]] = {}
+        self._outbox: defaultdict[tuple[str, bytes, bool], list[tuple[bytes, int]]] = defaultdict(list)
 
     def register(self, sites: Mapping[bytes, str]) -> None:
         """Serve these names, each for its site. A farm whose name has gone loses its routes."""
@@ -80,8 +80,7 @@ class FarmRoutes:
             self._farms[site_id] = _Farm(boot, now_s)
         self._farms[site_id].heard_s, self._farms[site_id].has_session = now_s, True
         self._expect(site_id)
-        if not boot:
-            del self._expected[site_id]
+        self._farms[site_id].is_expected = bool(boot)
 
     def left(self, now_s: float, site_id: str) -> None:
         """Note that a farm's session has ended, and so has its TLS connection."""
@@ -91,21 +90,25 @@ class FarmRoutes:
 
     def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
         """The site that a datagram speaks for; None if it may speak for none."""
-        if not (site_id := self.site_of(arrival.header)):
+        header, heard_s = arrival.header, now_s - arrival.age_s
+        name, boot, counter = split_header(header)
+        if not (site_id := self._sites.get(name) or self._sites.get(with_any_key(name))):
             return None
-        (_, boot, counter), heard_s = split_header(arrival.header), now_s - arrival.age_s
         farm = self._farms.get(site_id)
         if not farm or (farm.boot != boot and not farm.has_session and heard_s > farm.heard_s + OTHER_BOOT_S):
             farm = self._farms[site_id] = _Farm(boot, heard_s)
         if farm.boot != boot or counter <= farm.newest - REORDERING:
             return None
-        is_new = not self.reaches(now_s, site_id)
+        is_new = not farm.routes or now_s >= farm.heard_s + ROUTE_LIFE_S
         if counter > farm.newest:
-            farm.newest, farm.heard_s = counter, max(heard_s, farm.heard_s)
-            self._expect(site_id)
+            farm.newest = counter
+            if heard_s > farm.heard_s:
+                farm.heard_s = heard_s
+            if not farm.is_expected:
+                self._expect(site_id)
         known = farm.routes.get(way := (relay, arrival.is_over_tls))
-        if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > arrival.header):
-            route = farm.routes[way] = _Route(arrival.header, math.ceil(now_s * STEPS_PER_S), heard_s)
+        if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > header):
+            route = farm.routes[way] = _Route(header, math.ceil(now_s * STEPS_PER_S), heard_s)
             last, farm.is_rerouting = farm.signalled, False
             if (
                 last
@@ -123,11 +126,6 @@ class FarmRoutes:
         """The site whose name is in a datagram's header, if that is served."""
         name = split_header(header)[0]
         return self._sites.get(name) or self._sites.get(with_any_key(name))
-
-    def reaches(self, now_s: float, site_id: str) -> bool:
-        """Whether a reply can be sent to this farm."""
-        farm = self._farms.get(site_id)
-        return bool(farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S)
 
     def can_signal(self, now_s: float, site_id: str) -> bool:
         """Whether a signal would get to this farm: at once, or when it has found another relay."""
@@ -161,12 +159,14 @@ class FarmRoutes:
         """
         self.silent.update(self._overdue)
         self._overdue = {}
-        for site_id in self._expected:
-            if now_s <= self._farms[site_id].heard_s + OVERDUE_S:
-                break
-            self._overdue[site_id] = None
-        for site_id in self._overdue:
-            del self._expected[site_id]
+        if now_s <= self._all_heard_s + OVERDUE_S:
+            return
+        since_s, self._all_heard_s = now_s - OVERDUE_S, math.inf
+        for site_id, farm in self._farms.items():
+            if farm.is_expected and farm.heard_s < since_s:
+                self._overdue[site_id], farm.is_expected = None, False
+            elif farm.is_expected and farm.heard_s < self._all_heard_s:
+                self._all_heard_s = farm.heard_s
         self.send(now_s, self._overdue, b"")
 
     def lose(self, relay: str) -> None:
@@ -177,29 +177,31 @@ class FarmRoutes:
 
     def outbox(self) -> list[tuple[str, Replies]]:
         """The replies to send since the last call, each with its relay."""
-        outbox, self._outbox = self._outbox, {}
+        if not self._outbox:
+            return []
+        outbox, self._outbox = self._outbox, defaultdict(list)
         return [
             (relay, Replies(self._feeder_id, self._fence, payload, is_signal, requests))
             for (relay, payload, is_signal), requests in outbox.items()
         ]
 
     def _expect(self, site_id: str) -> None:
-        self._expected[site_id] = None
-        self._expected.move_to_end(site_id)
+        farm = self._farms[site_id]
+        farm.is_expected, self._all_heard_s = True, min(self._all_heard_s, farm.heard_s)
         self._overdue.pop(site_id, None)
         self.silent.discard(site_id)
 
     def _send(self, now_s: float, site_id: str, payload: bytes, *, is_signal: bool) -> bool:
-        if not self.reaches(now_s, site_id):
+        farm = self._farms.get(site_id)
+        if not (farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S):
             return False
-        farm = self._farms[site_id]
         if len(farm.routes) > 1:
             newest = max(farm.routes.values(), key=lambda route: route.header)  # which no replay can be
             since_s = newest.heard_s - SAME_TICK_S
             farm.routes = {way: route for way, route in farm.routes.items() if route.heard_s >= since_s}
         for (relay, _), route in farm.routes.items():
-            self._reply(relay, route, payload, is_signal=is_signal)
+            self._outbox[relay, payload, is_signal].append((route.header, route.stamp))
         return True
 
     def _reply(self, relay: str, route: _Route, payload: bytes, *, is_signal: bool) -> None:
-        self._outbox.setdefault((relay, payload, is_signal), []).append((route.header, route.stamp))
+        self._outbox[relay, payload, is_signal].append((route.header, route.stamp))

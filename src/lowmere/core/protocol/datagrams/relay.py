@@ -4,9 +4,9 @@ It can't be used to flood a third party. What does not open gets nothing, each n
 nonce earns only a few replies, at the address that it came from.
 """
 
-from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.protocol.datagrams.messages import (
@@ -34,27 +34,26 @@ REQUESTS_PER_TICK = 6  # from one boot of a farm
 MOST_BOOTS = 3  # of one farm at a time. Each is counted apart, so that an old one's replays cost it nothing.
 REPLIES_PER_NONCE = 128  # other than signals: the largest feeder's entry for a keeper, once a second
 KEPT_S = CARRY_TICKS * TICK_S  # for which a farm's last report is kept for a new owner
-_NONCES = 2 ** (8 * NONCE_BYTES)
+_NONCES, _WINDOW = 2 ** (8 * NONCE_BYTES), 2**REORDERING - 1
+_ASKS_FOR_LIST, _KEPT = int(Kind.ASKS_FOR_LIST), int(Kind.KEPT)  # An enum is slow to look up.
 
 Sender = TypeVar("Sender")  # where a datagram came from, which is where its replies go
 
 
-@dataclass(slots=True)
-class _Request(Generic[Sender]):
+class _Request(Struct, Generic[Sender]):
     sender: Sender
     signals_left: int = SIGNALS_PER_NONCE
     others_left: int = REPLIES_PER_NONCE
 
 
-@dataclass(slots=True)
-class _Boot(Generic[Sender]):
+class _Boot(Struct, Generic[Sender]):
     """One run of a farm's program."""
 
     counted_from_s: float
     count: int = 0  # of its requests since then
     newest: int = 0  # counter
     seen: int = 0  # bit n is set if the counter n before the newest has been taken, as in RFC 4303
-    requests: dict[bytes, _Request[Sender]] = field(default_factory=dict)  # the last few, by header
+    requests: dict[bytes, _Request[Sender]] = {}  # the last few, by header
     last: tuple[float, Arrival] | None = None
     last_report: tuple[float, Arrival] | None = None
 
@@ -62,38 +61,35 @@ class _Boot(Generic[Sender]):
         """Whether a request is new, and within the limit. If so, it is counted."""
         if now_s >= self.counted_from_s + TICK_S:
             self.counted_from_s, self.count = now_s, 0
-        behind = self.newest - counter
-        if (
-            self.count >= REQUESTS_PER_TICK
-            or behind >= REORDERING
-            or (behind >= 0 and self.seen >> behind & 1)
-        ):
+        if self.count >= REQUESTS_PER_TICK:
             return False
-        if behind < 0:
-            self.newest, self.seen = counter, (self.seen << min(-behind, REORDERING)) % 2**REORDERING
-        self.seen |= 1 << max(behind, 0)
+        if (ahead := counter - self.newest) > 0:
+            self.newest, self.seen = counter, (self.seen << ahead | 1) & _WINDOW if ahead < REORDERING else 1
+        elif -ahead >= REORDERING or self.seen >> -ahead & 1:
+            return False
+        else:
+            self.seen |= 1 << -ahead
         self.count += 1
         return True
 
 
-@dataclass(slots=True)
-class _Farm(Generic[Sender]):
+class _Farm(Struct, Generic[Sender]):
+    feeder_id: str
     sealer: Sealer
     is_idle: bool = False
-    boots: dict[bytes, _Boot[Sender]] = field(default_factory=dict)
+    boots: dict[bytes, _Boot[Sender]] = {}
 
-    def boot(self, now_s: float, boot: bytes, is_over_tls: bool) -> _Boot[Sender] | None:
-        """The record of a boot, if it has one or there is room.
+    def add_boot(self, now_s: float, boot: bytes, is_over_tls: bool) -> _Boot[Sender] | None:
+        """A record for a new boot, if there is room.
 
         An idle one makes way. Any does for a datagram over TLS, which can't be a replay of an earlier boot's.
         """
-        if boot not in self.boots:
-            if len(self.boots) >= MOST_BOOTS:
-                idlest = min(self.boots, key=lambda each: self.boots[each].counted_from_s)
-                if not is_over_tls and now_s < self.boots[idlest].counted_from_s + 2 * TICK_S:
-                    return None
-                del self.boots[idlest]
-            self.boots[boot] = _Boot(now_s)
+        if len(self.boots) >= MOST_BOOTS:
+            idlest = min(self.boots, key=lambda each: self.boots[each].counted_from_s)
+            if not is_over_tls and now_s < self.boots[idlest].counted_from_s + 2 * TICK_S:
+                return None
+            del self.boots[idlest]
+        self.boots[boot] = _Boot(now_s)
         return self.boots[boot]
 
 
@@ -107,6 +103,7 @@ class ReplyBook(Generic[Sender]):
         self._names: dict[str, bytes] = {}  # joined, by feeder
         self._feeders: dict[bytes, str] = {}  # by name
         self._farms: dict[str, dict[bytes, _Farm[Sender]]] = {}  # that have been heard, by feeder and name
+        self._lately: dict[bytes, _Farm[Sender]] = {}  # those heard since the last `register`, by name
 
     def register(self, feeder_id: str, names: bytes) -> None:
         """Serve these names for a feeder, joined, in place of its last ones and of any other feeder's."""
@@ -115,7 +112,7 @@ class ReplyBook(Generic[Sender]):
                 del self._feeders[name]
         self._names[feeder_id] = names
         self._feeders.update(dict.fromkeys(_each_name(names), feeder_id))
-        farms = self._farms.get(feeder_id, {})
+        farms, self._lately = self._farms.get(feeder_id, {}), {}
         self._farms[feeder_id] = {name: farms[name] for name in farms if self._feeder_of(name) == feeder_id}
 
     def take(
@@ -125,19 +122,22 @@ class ReplyBook(Generic[Sender]):
 
         None if it is junk, forged, repeated or one too many.
         """
-        name, boot, counter = split_header(header := header_of(data))
-        if not header or not (feeder_id := self._feeder_of(name)):
+        if not (header := header_of(data)):
             return None
-        farm = self._farms[feeder_id].get(name) or _Farm(Sealer(farm_key(self._secret, name)))
+        name, boot, counter = split_header(header)
+        if not (farm := (known := self._lately.get(name)) or self._farm_named(name)):
+            return None
         contents = farm.sealer.open_request(data)
         if contents is None or len(contents) < REQUEST.size:
             return None
-        self._farms[feeder_id][name] = farm
-        if not (run := farm.boot(now_s, boot, is_over_tls)) or not run.admits(now_s, counter):
+        if not known:
+            self._lately[name] = self._farms[farm.feeder_id][name] = farm
+        run = farm.boots.get(boot) or farm.add_boot(now_s, boot, is_over_tls)
+        if not run or not run.admits(now_s, counter):
             return None
         farm.is_idle = False
         receipt, kind, waited = REQUEST.unpack_from(contents)
-        if kind == Kind.ASKS_FOR_LIST:
+        if kind == _ASKS_FOR_LIST:
             return self._reply(farm, header, self.list_number, b"")
         run.requests[header] = _Request(sender)
         if len(run.requests) > REQUESTS_PER_TICK:
@@ -145,8 +145,8 @@ class ReplyBook(Generic[Sender]):
         arrival = Arrival(header, receipt, contents[REQUEST.size :], is_over_tls, waited * WAIT_STEP_S)
         if counter == run.newest:
             run.last = now_s, arrival
-            run.last_report = run.last if kind == Kind.KEPT else run.last_report
-        return feeder_id, arrival
+            run.last_report = run.last if kind == _KEPT else run.last_report
+        return farm.feeder_id, arrival
 
     def seal(self, replies: Replies) -> list[tuple[Sender, bytes]]:
         """The datagrams to send, each with the sender of the request that it answers."""
@@ -188,12 +188,19 @@ class ReplyBook(Generic[Sender]):
         for name, farm in list(farms.items()):
             if farm.is_idle:
                 del farms[name]
+                self._lately.pop(name, None)
             farm.is_idle = True
 
     def _reply(self, farm: _Farm[Sender], header: bytes, stamp: int, payload: bytes) -> bytes:
         self._nonce = (self._nonce + 1) % _NONCES
         contents = stamp.to_bytes(STAMP_BYTES) + payload
         return farm.sealer.seal_reply(self._nonce.to_bytes(NONCE_BYTES), header[NAME_BYTES:], contents)
+
+    def _farm_named(self, name: bytes) -> _Farm[Sender] | None:
+        """Its record, or a new one that is yet to be kept; None if no register has the name."""
+        if not (feeder_id := self._feeder_of(name)):
+            return None
+        return self._farms[feeder_id].get(name) or _Farm(feeder_id, Sealer(farm_key(self._secret, name)))
 
     def _feeder_of(self, name: bytes) -> str | None:
         return self._feeders.get(name) or self._feeders.get(with_any_key(name))

@@ -10,6 +10,8 @@ direction has its own. A farm's nonce is a random number for its boot, and then 
 
 import base64
 import hashlib
+import struct
+from collections.abc import Callable
 from typing import Annotated
 
 from cryptography.exceptions import InvalidTag
@@ -27,7 +29,12 @@ MAX_DATAGRAM_BYTES = 1232  # what IPv6's smallest packet holds
 _SITE_BYTES, _KEY_BYTES, _HINT_BYTES = 8, 16, 2
 _HEADER_END = len(FORMAT) + NAME_BYTES + NONCE_BYTES
 _NONCE_END = len(FORMAT) + NONCE_BYTES
+_ANY_KEY = bytes(NAME_BYTES - _SITE_BYTES)
 _PURPOSE = b"lowmere datagram keys"
+# A header's name, boot and counter.
+split_header: Callable[[bytes], tuple[bytes, bytes, int]] = struct.Struct(
+    f"!{NAME_BYTES}s{BOOT_BYTES}sI"
+).unpack
 
 
 class FarmKey(Struct, frozen=True, array_like=True):
@@ -45,7 +52,7 @@ def farm_name(cluster_key: bytes, site_id: str, fingerprint: bytes) -> bytes:
 
 def with_any_key(name: bytes) -> bytes:
     """The name that stands for all of a site's keys, for a register that has none for it."""
-    return name[:_SITE_BYTES].ljust(NAME_BYTES, b"\0")
+    return name[:_SITE_BYTES] + _ANY_KEY
 
 
 def farm_key(replica_secret: bytes, name: bytes) -> FarmKey:
@@ -70,12 +77,6 @@ def header_of(data: bytes) -> bytes:
     """The name and the nonce of a farm's datagram, neither of them verified. Empty if it is none."""
     is_sound = _HEADER_END < len(data) <= MAX_DATAGRAM_BYTES and data.startswith(FORMAT)
     return data[len(FORMAT) : _HEADER_END] if is_sound else b""
-
-
-def split_header(header: bytes) -> tuple[bytes, bytes, int]:
-    """A header's name, boot and counter."""
-    boot_end = NAME_BYTES + BOOT_BYTES
-    return header[:NAME_BYTES], header[NAME_BYTES:boot_end], int.from_bytes(header[boot_end:])
 
 
 def hint_of(nonce: bytes) -> bytes:
@@ -112,7 +113,7 @@ class Sealer:
 
     def seal_reply(self, nonce: bytes, answered: bytes, contents: bytes) -> bytes:
         """A relay's reply to the datagram whose nonce was `answered`."""
-        clear = FORMAT + nonce + hint_of(answered)
+        clear = FORMAT + nonce + answered[-_HINT_BYTES:]
         return clear + self._to_farm.encrypt(nonce, contents, clear + answered)
 
     def open_reply(self, answered: bytes, data: bytes) -> bytes | None:

@@ -104,7 +104,10 @@ class Deals(Generic[AnyEpoch]):
 
     def epoch(self, name: int) -> AnyEpoch | None:
         """The epoch with this name, unless it has ended."""
-        return next((epoch for epoch in self.epochs if epoch.terms.epoch == name), None)
+        for epoch in self.epochs:
+            if epoch.terms.epoch == name:
+                return epoch
+        return None
 
     def follow(self, plan: SumPlan | None) -> None:
         """Sum this from now on, or with None nothing. A sum of another quantity or roster ends at once."""

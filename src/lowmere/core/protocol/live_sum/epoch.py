@@ -56,15 +56,18 @@ class LastReports:
         self.ciphers = np.zeros(count, np.int64)
         self.words = bytearray(count * SLOT_BYTES)
         self.flags = np.zeros((3, count), bool)  # as for `reading_of`
+        # One element of a view costs a third of an array's.
+        self._cells = [each.data for each in (self.ticks, self.numbers, self.ciphers, *self.flags)]
 
     def put(self, place: int, tick: int, number: int, cipher: int, beyond: int, is_doubted: bool) -> None:
         """Keep a report."""
-        self.ticks[place], self.numbers[place], self.ciphers[place] = tick, number, cipher
-        self.flags[:, place] = beyond > 0, is_doubted, beyond > JUST_BEYOND
+        ticks, numbers, ciphers, are_beyond, are_doubted, are_far = self._cells
+        ticks[place], numbers[place], ciphers[place] = tick, number, cipher
+        are_beyond[place], are_doubted[place], are_far[place] = beyond > 0, is_doubted, beyond > JUST_BEYOND
 
     def is_news(self, place: int, tick: int, number: int) -> bool:
         """Whether a report should replace the farm's last. An older stock waits for a newer one's silence."""
-        return bool(tick > self.ticks[place] + (LATE_TICKS if number < self.numbers[place] else 0))
+        return tick > self._cells[0][place] + (LATE_TICKS if number < self._cells[1][place] else 0)
 
 
 class Asked(NamedTuple):
@@ -164,12 +167,12 @@ class Epoch:
 
     def add_report(self, site_id: str, report: TickReport, share: Share) -> None:
         """Keep a report as its farm's last, if it is news and its tag is ours. Its tick must have begun."""
-        place, tick, number = self._places.get(site_id), report.tick, share.number
+        place, tick, (_, number, cipher, words, tag) = self._places.get(site_id), report.tick, share
         if place is None or not self._last.is_news(place, tick, number):
             return
-        if self.tagger.accepts(place, number, tick, share.words, share.tag):
-            self._last.put(place, tick, number, share.cipher, report.beyond, report.is_doubted)
-            self._last.words[place * SLOT_BYTES : (place + 1) * SLOT_BYTES] = share.words
+        if self.tagger.accepts(place, number, tick, words, tag):
+            self._last.put(place, tick, number, cipher, report.beyond, report.is_doubted)
+            self._last.words[place * SLOT_BYTES : (place + 1) * SLOT_BYTES] = words
             self.stocked.add(site_id)
             if site_id in self._receipts and self._receipts[site_id].number == number:
                 del self._receipts[site_id]

@@ -4,7 +4,7 @@ It holds nothing that a tick needs but one stored record: farms carry their shar
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
@@ -27,7 +27,7 @@ from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, contex
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
 from lowmere.core.protocol.live_sum.tick import EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
-from lowmere.core.protocol.relay.messages import LiveFromRelay, TickFromRelay, ToRelay
+from lowmere.core.protocol.relay.messages import LastAsked, LiveFromRelay, TickFromRelay, ToRelay
 from lowmere.core.secagg.live.shares import Seat, Terms
 from lowmere.core.secagg.live.values import SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -57,7 +57,7 @@ class OwnerLiveSum:
     """
 
     def __init__(self, start: OwnerStart, now_s: float, window: DealWindow | None = None) -> None:
-        self._fence, self._cluster = start.fence, start.cluster
+        self._fence, self._cluster, self._timer_name = start.fence, start.cluster, timer_name(start.fence)
         self.may_ask: Callable[[], bool] = lambda: True  # False while the owner may have been replaced
         self._clock, self._presence, self._wait = TickClock(start.first_tick, now_s), Presence(), ReportWait()
         self._presence.begin_tick(start.first_tick)
@@ -166,13 +166,8 @@ class OwnerLiveSum:
         Reports and answers need no session. A message that is late, repeated or false changes nothing.
         """
         match message:
-            case TickReport() if self._inheritance:
-                self._inheritance.add_report(site_id, message, now_s - age_s)
-                self.advance(now_s)
             case TickReport():
-                self._take_report(now_s, site_id, message, now_s - age_s)
-                if now_s >= self._wait.due_s:
-                    self.advance(now_s)
+                self.received_reports(now_s, [(site_id, message, age_s)])
             case EntryAnswer() if (epoch := self.deals.epoch(message.epoch)) and now_s < self._clock.next_s:
                 if message.tick == self._clock.tick:
                     self._presence.expect(site_id)
@@ -191,6 +186,27 @@ class OwnerLiveSum:
                 self.advance(now_s)
         return None
 
+    def received_reports(self, now_s: float, reports: Iterable[tuple[str, TickReport, float]]) -> None:
+        """As `received`, for many reports, each between its site and its age."""
+        if self._inheritance:
+            for site_id, report, age_s in reports:
+                self._inheritance.add_report(site_id, report, now_s - age_s)
+            self.advance(now_s)
+            return
+        tick = self._clock.tick
+        self._count_ticks(now_s)
+        mistimed = [
+            site_id
+            for site_id, report, age_s in reports
+            if not self._take_report(now_s, site_id, report, age_s)
+        ]
+        if mistimed:
+            self._send_timing(now_s, mistimed)
+        if tick != self._clock.tick:
+            self.deals.advance(now_s)
+        if now_s >= self._wait.due_s:
+            self.advance(now_s)
+
     def relay_linked(self, now_s: float, relay: str) -> None:
         """There is a new link to a relay, which has our claim to the feeder."""
         self._asked.relay_linked(relay)
@@ -199,8 +215,11 @@ class OwnerLiveSum:
         """Take a relay's message."""
         if isinstance(message, TickFromRelay):
             self._asked.answered(relay, message)
-            self._wait.resume(now_s)
-            self.advance(now_s)
+            if isinstance(message, LastAsked) or (
+                self._wait.is_held and self._asked.reserve(self._clock.tick)
+            ):
+                self._wait.resume(now_s)
+                self.advance(now_s)
         return None
 
     def relay_lost(self, now_s: float, relay: str) -> None:
@@ -270,42 +289,44 @@ class OwnerLiveSum:
         if not self.deals.epochs:
             self._wait.end()
 
-    def _take_report(self, now_s: float, site_id: str, report: TickReport, at_s: float) -> None:
-        """Count a report, and set its farm's timer if that may be wrong or it reports for an ended epoch."""
-        if (tick := self._clock.tick) < report.tick and now_s >= self._clock.next_s - EARLY_S:
-            self._count_ticks(max(now_s, self._clock.next_s))
-        self._count_ticks(now_s)
-        self._count_report(now_s, site_id, report)
-        is_in_time = (
-            report.tick == self._clock.tick and -SLACK_S <= at_s - self._clock.began_s <= REPORT_WAIT_S
-        )
-        is_current = all(self.deals.epoch(share.epoch) for share in report.shares)
-        if not (is_in_time and is_current and report.tick % RETIME_TICKS and self._is_timed(report)):
-            self._send_timing(now_s, [site_id])
-        if tick != self._clock.tick:
-            self.deals.advance(now_s)
+    def _take_report(self, now_s: float, site_id: str, report: TickReport, age_s: float) -> bool:
+        """Count a report. False if its farm's timer may be wrong, or it reports for an ended epoch."""
+        clock, tick = self._clock, report.tick
+        if clock.tick < tick and now_s >= clock.next_s - EARLY_S:
+            self._count_ticks(max(now_s, clock.next_s))
+        is_current = self._count_report(now_s, site_id, report)
+        is_in_time = tick == clock.tick and -SLACK_S <= now_s - age_s - clock.began_s <= REPORT_WAIT_S
+        return is_in_time and is_current and tick % RETIME_TICKS > 0 and report.timed_by == self._timer_name
 
-    def _count_report(self, now_s: float, site_id: str, report: TickReport) -> None:
-        """A report for a later tick is dropped, whatever its tag: a farm holds those of the whole epoch."""
+    def _count_report(self, now_s: float, site_id: str, report: TickReport) -> bool:
+        """Returns whether all its epochs are ours.
+
+        A report for a later tick is dropped, whatever its tag: a farm holds those of the whole epoch.
+        """
         if report.tick > (tick := self._clock.tick):
-            return
+            return False
+        deals, is_current = self.deals, True
         self._presence.reported(site_id, report.tick)
-        if report.tick == tick:
-            self._unheard.discard(site_id)
-        self.deals.reported(now_s, site_id)
+        deals.reported(now_s, site_id)
         for share in report.shares:
-            if epoch := self.deals.epoch(share.epoch):
+            if epoch := deals.epoch(share.epoch):
                 epoch.add_report(site_id, report, share)
-        awaits_tags = not report.shares and any(
-            epoch.awaits_tags(site_id, tick) for epoch in self.deals.epochs
-        )
-        if report.tick == tick and self.deals.epochs and not awaits_tags:
-            if not self._is_timed(report):
+            else:
+                is_current = False
+        if report.tick < tick:
+            return is_current
+        self._unheard.discard(site_id)
+        if deals.epochs and (report.shares or not self._awaits_tags(site_id)):
+            if report.timed_by != self._timer_name:
                 self._untimed.add(site_id)
-            self._wait.came(now_s, site_id, lambda: self.deals.epochs[0].can_sum_every_section(tick))
+            self._wait.came(now_s, site_id, self._can_sum_every_section)
+        return is_current
 
-    def _is_timed(self, report: TickReport) -> bool:
-        return report.timed_by == timer_name(self._fence)
+    def _awaits_tags(self, site_id: str) -> bool:
+        return any(epoch.awaits_tags(site_id, self._clock.tick) for epoch in self.deals.epochs)
+
+    def _can_sum_every_section(self) -> bool:
+        return self.deals.epochs[0].can_sum_every_section(self._clock.tick)
 
     def _send_timing(self, now_s: float, site_ids: list[str]) -> None:
         next_ms, epochs = int(1000 * (self._clock.next_s - now_s)), self.deals.epochs

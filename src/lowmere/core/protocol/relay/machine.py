@@ -88,6 +88,11 @@ class Relays:
         self.names: dict[str, None] = {}  # of those that a farm has come through, and that are not lost
         self._sends: list[tuple[str, ToRelay]] = []
 
+    @property
+    def has_unsent(self) -> bool:
+        """Whether `take` would return any."""
+        return bool(self._sends)
+
     def send(self, relay: str, message: ToRelay) -> None:
         """Queue a message for one relay."""
         if relay in self.names:

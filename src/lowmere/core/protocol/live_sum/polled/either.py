@@ -11,7 +11,7 @@ from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.polled.owner import PolledSum
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
-from lowmere.core.protocol.relay.messages import LiveFromRelay, ToRelay
+from lowmere.core.protocol.relay.messages import LiveFromRelay, TickFromRelay, ToRelay
 from lowmere.core.secagg.live.values import TICK_S, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
@@ -52,7 +52,7 @@ class EitherSum:
     @property
     def wake_s(self) -> float:
         """When `advance` next has something to do."""
-        return min(self.carried.wake_s, self.polled.wake_s)
+        return self.carried.wake_s if self.polled.is_idle else min(self.carried.wake_s, self.polled.wake_s)
 
     def outbox(self) -> list[tuple[list[str], LiveToFarm]]:
         """Each message to send since the last call, in order, with its recipients."""
@@ -62,7 +62,9 @@ class EitherSum:
     def relay_outbox(self) -> list[tuple[str, ToRelay]]:
         """The same for relays. Send these first."""
         carried = self.carried.relay_outbox()
-        return self.polled.relay_outbox() + (carried if self._may_carry else [])
+        return ([] if self.polled.is_idle else self.polled.relay_outbox()) + (
+            carried if self._may_carry else []
+        )
 
     def follow(self, now_s: float, plan: SumPlan | None) -> None:
         """Sum this from now on, or with None nothing."""
@@ -109,7 +111,8 @@ class EitherSum:
 
     def from_relay(self, now_s: float, relay: str, message: LiveFromRelay) -> SumReading | None:
         """Take a relay's message. Returns the tick's reading, if this completes it."""
-        self.carried.from_relay(now_s, relay, message)
+        if isinstance(message, TickFromRelay):
+            return self.carried.from_relay(now_s, relay, message)
         return self.polled.from_relay(now_s, relay, message)
 
     def relay_lost(self, now_s: float, relay: str) -> None:
@@ -121,7 +124,8 @@ class EitherSum:
         """Do whatever is due."""
         self._choose(now_s)
         self.carried.advance(now_s)
-        self.polled.advance(now_s)
+        if not self.polled.is_idle:
+            self.polled.advance(now_s)
 
     def _choose(self, now_s: float) -> None:
         if not self._may_carry and self._is_upgraded():

@@ -56,6 +56,11 @@ class PolledSum:
         tick_s = self._clock.next_s if self.deals.epochs else math.inf
         return min(tick_s, self._wait.due_s, self.deals.wake_s)
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether it sums nothing, and has nothing left to send."""
+        return not (self.deals.plan or self._outbox or self._holding.epochs or self._relays.has_unsent)
+
     def outbox(self) -> list[tuple[list[str], LiveToFarm]]:
         """Each message to send since the last call, in order, with its recipients."""
         outbox, self._outbox = self._outbox, []
