@@ -81,7 +81,7 @@ def test_every_replica_shows_the_draw_and_a_meters_fault_outlives_the_owner():
 
         posted_kw = None
         await until_drawn(None)
-        await until(lambda: gauge_is("meter_alarms", bool))
+        await until(lambda: gauge_is("meter_alarms", lambda count: count == 2))
         done = await operator.command("status", "--json")
         assert done.exit_code == 1 and (health := json.loads(done.stdout))["running"]
         assert any("meter scada has sent no reading" in each for each in health["problems"])
