@@ -10,7 +10,9 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.farm.machine import Clocks, SiteReading
-from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Open
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Open, to_farm
+from lowmere.store.layout import LAST
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.settings import outlook_at
 from tests import one_farm
@@ -111,3 +113,12 @@ def test_it_goes_on_with_the_discharge_that_its_outcome_required_until_that_is_o
         for now in (FIRST, FIRST + 1, FIRST + 7, FIRST + 8)
     ]
     assert battery_kw[:3] == pytest.approx([-LOAD_KW] * 3, abs=0.1) and battery_kw[3] > -1
+
+
+def test_a_cap_that_changes_while_a_restore_holds_the_rounds_can_be_read():
+    world = World()
+    world.play(1)
+    world.take_over(first_round=LAST)
+    world.owner.outbox()
+    world.owner.revise(world.terms.feeder, outlook := outlook_at(FIRST, DEEP_KW, TARIFF, ()))
+    assert [to_farm(encode(message)) for _, message in world.owner.outbox()] == [NewRoundInputs(outlook, 1)]
