@@ -164,7 +164,7 @@ async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
 
 async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
     monkeypatch.setattr(ClockCheck, "heard", lambda *_: 1 / 0)
-    scene.farms[0].say(Ping(1.0))
+    scene.farms[0].say(Ping(1.0, uptime_s=1.0))
     await settle()
     assert [farm for farm in scene.farms if not farm.is_in] == scene.farms[:1]
 

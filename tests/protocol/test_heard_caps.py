@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.caps import TemporaryCap
-from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.farm.machine import Clocks, SiteReading
 from lowmere.core.protocol.messages import FallBack, NewRoundInputs, Open, to_farm
-from lowmere.store.layout import LAST
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.settings import outlook_at
+from lowmere.store.layout import LAST
 from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, TARIFF, World, of_type
 

@@ -10,7 +10,7 @@ import math
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.signal import LIFE_S
 
-IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
+IDLE_PING_S = 180.0  # keeps a router's mapping of TCP alive between rounds; the shortest last four minutes
 # One replica's word sets the patience. Beyond these, a farm would finish no greeting, or sleep for days.
 MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
 # A message may be this late before the farm pings, and the ping has twice as long: in seconds, or as a

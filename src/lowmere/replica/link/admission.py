@@ -35,7 +35,7 @@ MAX_WAITING = 16384
 CONNECTIONS_PER_FARM = 4  # counted by key: a revoked certificate has the name of a farm that joined again
 UNPROVEN_PER_NAME = 2 * CONNECTIONS_PER_FARM  # so that it takes more than one old key to crowd a farm
 MAX_UNPROVEN = 128  # beyond the farms that may have to wait here for a takeover
-SWEEP_S = 5.0
+SWEEP_S, SWEEP_S_PER_PEER = 5.0, 0.005
 
 
 async def _wait_for_idle_loop() -> None:
@@ -133,7 +133,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
     async def drop_closing(self) -> NoReturn:
         """Abort closing connections, until cancelled. A peer that doesn't read could keep one for ever."""
         while True:
-            await asyncio.sleep(SWEEP_S)
+            await asyncio.sleep(max(SWEEP_S, SWEEP_S_PER_PEER * self.peers()))
             for closing in [each for held in self._identified.values() for each in held if not each.is_open]:
                 self._close(closing)
 

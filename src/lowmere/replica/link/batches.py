@@ -11,9 +11,10 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, NoReturn
 
-from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import encode, reader
 from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
+from lowmere.runtime.timers import sleep_to_multiple
 
 BATCH_BYTES = 64 * 2**10
 SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
@@ -30,6 +31,7 @@ LOCAL_SILENT_BEATS = 30
 # further. One pause shows nothing. So it may be silent SLOW_MARGIN times as long as the shortest of its last
 # SLOW_SILENCES, while those are all within SLOW_BEATS.
 SLOW_MARGIN, SLOW_SILENCES, SLOW_BEATS, MOST_SILENT_BEATS = 4, 3, 120, 60
+_read_batch: Callable[[bytes], list[LinkMessage]] = reader(list[LinkMessage])
 
 
 class Wire(NamedTuple):
@@ -99,17 +101,18 @@ class Link:
         self._has_room.set()
         self._backlog = _Backlog()
 
-    def send(self, message: LinkMessage, size_bytes: int = 0) -> None:
-        """Queue a message, whose contents are about this large."""
+    def send(self, message: LinkMessage, size_bytes: int = 0, *, can_wait: bool = False) -> None:
+        """Queue a message of about this size. One that `can_wait` goes with the next, or with a beat."""
         if self._has_ended.is_set():
             return
         self._batch.append(message)
         if isinstance(message, ForRelay):  # No later frame may overtake it, or a farm could answer too soon.
             self._writes.clear()
         self._batch_bytes += ITEM_BYTES + size_bytes
-        self._has_work.set()
         if self._batch_bytes >= BATCH_BYTES:
             self._seal()
+        if self._sealed or not can_wait:
+            self._has_work.set()
 
     def write(self, session: int, framed: bytes) -> None:
         """Queue a frame for a session's peer. Equal frames cross the link once, if that reorders nothing."""
@@ -188,7 +191,7 @@ class Link:
             if SLOW_MARGIN * (missed := self._silent_beats - 1) > SILENT_BEATS:
                 self._silences.append((self._beats, missed))
             self._silent_beats, later = 0, deque[LinkMessage]()
-            for message in decode(data, list[LinkMessage]):
+            for message in _read_batch(data):
                 (hear if is_urgent(message) or is_of_meter(message) else later.append)(message)
             if later:
                 await self._backlog.add(later, len(data))
@@ -215,7 +218,7 @@ class Link:
             self._beats += 1
             self._silent_beats += 1
             self._has_work.set()
-            await asyncio.sleep(max(self.beat_s, LEAST_BEAT_S))
+            await sleep_to_multiple(max(self.beat_s, LEAST_BEAT_S))
 
 
 async def _until_broken(body: Awaitable[object]) -> None:

@@ -43,6 +43,7 @@ from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
 from lowmere.replica.relay.sums import RelaySums
+from lowmere.runtime.timers import sleep_to_multiple
 
 log = logging.getLogger(__name__)
 
@@ -124,7 +125,7 @@ class Relay:
     async def report_silent_farms(self) -> NoReturn:
         """Tell each worker which of its farms answer no ping. They stay, since a line may only be slow."""
         while True:
-            await asyncio.sleep(SILENCE_LOOK_S)
+            await sleep_to_multiple(SILENCE_LOOK_S)
             for worker in self._workers.values():
                 if (silent := worker.watch.look(worker.socket_of)) != worker.silent:
                     worker.silent = silent
@@ -205,7 +206,8 @@ class Relay:
         """Between sessions a message is dropped, as on a broken connection. The next owner asks again."""
         message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
-        if isinstance(message, Ping) and message.uptime_s is None:
+        only_tells_time = False
+        if isinstance(message, Ping) and (only_tells_time := message.uptime_s is None):
             farm.socket.write(self._pong)
             if message.wall_s is None:
                 return
@@ -214,7 +216,7 @@ class Relay:
         elif farm.sums and isinstance(message, Held):
             farm.sums.from_farm(farm.socket.site_id, message)
         elif farm.worker:
-            farm.worker.link.send(wire.Forward(farm.session, data), _size(data))
+            farm.worker.link.send(wire.Forward(farm.session, data), _size(data), can_wait=only_tells_time)
         elif isinstance(message, Hello) and isinstance(data, bytes):
             if message.card == card:
                 farm.sends_datagrams = bool(message.boot)

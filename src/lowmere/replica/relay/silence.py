@@ -10,7 +10,7 @@ from lowmere.replica.link.gateway import PeerSocket
 # A sound farm reports at every tick, so it is pinged only once a report is overdue.
 PING_AFTER_LOOKS = round(TICK_S) + 2
 SILENT_AFTER_LOOKS = PING_AFTER_LOOKS + 4
-IDLE_LOOKS = 60  # more, for a farm that reports by datagram, and so only pings its connection now and then
+IDLE_LOOKS = 180  # more, for a farm that reports by datagram, and so only pings its connection now and then
 _PING = b"\x89\x00"  # a WebSocket's own, which the peer's library answers
 
 

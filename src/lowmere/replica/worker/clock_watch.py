@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from lowmere.replica.owner.feeder_owner import CLOCK_LOOK_S
+from lowmere.runtime.timers import sleep_to_multiple
 
 WAKE_ALL_LOOKS = 120  # A clock that is set in many small steps is never in doubt, so owners look anyway.
 
@@ -28,7 +29,7 @@ class ClockWatch:
         """Look until cancelled."""
         while True:
             for _ in range(WAKE_ALL_LOOKS):
-                await asyncio.sleep(CLOCK_LOOK_S)
+                await sleep_to_multiple(CLOCK_LOOK_S)
                 self.look()
             self._wake()
 
