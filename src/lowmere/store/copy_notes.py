@@ -65,41 +65,47 @@ async def until_held(client: Client, revision: int, signers: Collection[str], ow
         enough = max(len(working.keys() & signers), bool(working)) if len(signers) > 1 else 1
         return sum(each.revision >= revision for each in working.values()) >= enough
 
-    if not is_held(fresh_notes(*await client.read(under(layout.COPIES)))):
-        await _until(client, is_held)
+    await _until(client, is_held)
 
 
 class _NoteWatch:
     """One watch on the notes, for all who wait on one client. Their reads then share a request too."""
 
     def __init__(self, client: Client) -> None:
-        self.waiters: set[asyncio.Event] = set()
+        self.waiters: dict[asyncio.Event, Callable[[dict[str, CopyNote]], bool]] = {}
+        self.notes: dict[str, Item] = {}  # by key, as last read or watched. No other voter confirms a watch.
         self.task = asyncio.create_task(keep_watching(client, under(layout.COPIES), self._wake))
 
     def _wake(self, notes: list[Item]) -> None:
-        for each in self.waiters:
-            each.set()
+        self.take(notes)
+        for has_news, is_enough in self.waiters.items():
+            if not notes or is_enough(fresh_notes(list(self.notes.values()))):
+                has_news.set()
+
+    def take(self, notes: list[Item]) -> None:
+        for each in notes:
+            if each.revision > self.notes.setdefault(each.key, each).revision:
+                self.notes[each.key] = each
 
 
 _watches: dict[Client, _NoteWatch] = {}  # while anyone waits
 
 
 async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> None:
-    """Reads the notes whenever one is written, until they are enough."""
-    has_news = asyncio.Event()
-    if watch := _watches.get(client):
-        has_news.set()  # One may have been written since the caller's read.
-    watch = _watches[client] = watch or _NoteWatch(client)
-    watch.waiters.add(has_news)
+    """Reads the notes at once, and again whenever the watch says that they are enough, until they are."""
+    watch = _watches[client] = _watches.get(client) or _NoteWatch(client)
+    watch.waiters[has_news := asyncio.Event()] = is_enough
     try:
         while True:
+            has_news.clear()
+            (notes,) = await client.read(under(layout.COPIES))
+            if is_enough(fresh_notes(notes)):
+                return
+            watch.take(notes)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_S):
                     await has_news.wait()
-            has_news.clear()
-            if is_enough(fresh_notes(*await client.read(under(layout.COPIES)))):
-                return
     finally:
-        watch.waiters.remove(has_news)
+        del watch.waiters[has_news]
         if not watch.waiters:
             _watches.pop(client).task.cancel()

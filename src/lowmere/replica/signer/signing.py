@@ -7,7 +7,6 @@ import logging
 import zlib
 from collections import defaultdict
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple, NoReturn, Protocol
 
@@ -17,9 +16,9 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, decode_json, encode, encode_json
 from lowmere.core.protocol.messages import SignedReplicaList
-from lowmere.core.protocol.outcome import Outcome, signers
+from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.records import Evidence, Head
-from lowmere.core.protocol.replica_list import Credentials, verify_list
+from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signer import (
     NOTHING_TO_SIGN,
     Digest,
@@ -27,10 +26,10 @@ from lowmere.core.protocol.signer import (
     LastSigned,
     Position,
     Vote,
-    signed_by,
     vote_on,
 )
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.signer.announcing import Announced, announce, is_published
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
@@ -41,7 +40,6 @@ from lowmere.store.client import (
     Delete,
     Get,
     Item,
-    NoneNewer,
     Put,
     StoreUnavailable,
     unchanged,
@@ -52,7 +50,8 @@ from lowmere.store.copy_notes import COPY_S, until_held
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.notices import keep_watching
-from lowmere.store.votes import has_a_majority, votes_in
+from lowmere.store.upgrade import is_upgraded_in
+from lowmere.store.votes import votes_in
 
 log = logging.getLogger(__name__)
 
@@ -74,17 +73,18 @@ class SigningRecord(Struct, frozen=True):
     feeders: dict[str, LastSigned] = {}
 
 
-class ComingVote(NamedTuple):
-    """A vote that will complete a majority, stored where only the outside copies read it."""
+class _Ballot(NamedTuple):
+    """A vote that has been decided, with the conditions under which it may be stored."""
 
-    signature: bytes
-    revision: int
-    signers: set[bytes]  # the keys of that majority
-    round_s: float  # It is not held for longer.
+    feeder_id: str
+    vote: Vote
+    conditions: list[Condition]
+    basis: tuple[int, int, int]  # the recovery epoch, the list's number and the digest's revision
+    announced: Announced | None = None  # if it must wait for the outside copies
 
 
 class _Overtaken(Exception):
-    """Another vote was stored first, so ours must be decided again."""
+    """The store has changed, so our vote must be decided again."""
 
 
 class RecordStore(Protocol):
@@ -256,16 +256,16 @@ class Signer:
     async def _try_to_vote(self, feeder_id: str) -> bool:
         try:
             last = self._record.feeders.get(feeder_id)
-            copied, likely_round = b"", last.round + 1 if last else 1
             while True:
                 with contextlib.suppress(_Overtaken):
                     async with self._vote_slots:
-                        if not (coming := await self._vote(feeder_id, copied, likely_round)):
-                            break
+                        ballot = await self._decide(feeder_id, last.round + 1 if last else 1)
                     # It holds no slot meanwhile, so one write of each copy serves every feeder.
-                    if not await self._may_publish(coming):
+                    if ballot and ballot.announced and not await self._may_publish(ballot.announced):
                         return False
-                    copied = coming.signature
+                    if ballot:
+                        await self._store(ballot)
+                    break
         except StoreUnavailable:
             return False
         except (Malformed, OSError) as error:
@@ -274,26 +274,26 @@ class Signer:
             self._trouble = str(error)
         return True
 
-    async def _may_publish(self, coming: ComingVote) -> bool:
+    async def _may_publish(self, announced: Announced) -> bool:
         """Waits for the copies. A lone replica can't go on without, since no other disk has its store."""
         own = self._credentials()
         names = {each.signing_key: each.name for each in own.replicas.replicas}
-        majority = {names[key] for key in names.keys() & coming.signers}
+        majority = {names[key] for key in names.keys() & announced.signers}
         try:
-            async with asyncio.timeout(min(COPY_S, coming.round_s)):
-                await until_held(self._client, coming.revision, majority, names.get(own.public_key, ""))
+            async with asyncio.timeout(min(COPY_S, announced.round_s)):
+                await until_held(self._client, announced.revision, majority, names.get(own.public_key, ""))
         except TimeoutError:
             return len(names) > 1
         return True
 
-    async def _vote(self, feeder_id: str, copied: bytes, likely_round: int) -> ComingVote | None:
-        """Stores our vote. One that completes a majority is only coming, until its signature is `copied`."""
+    async def _decide(self, feeder_id: str, likely_round: int) -> _Ballot | None:
+        """Our vote, unless the store has it. A signature is on our disk, and announced if copies need it."""
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
-        last = self._record.feeders.get(feeder_id)
+        last, key = self._record.feeders.get(feeder_id), keys.vote(own.public_key)
         gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(keys.evidence(likely_round))]
-        gets.append(Get(layout.COMING_VOTES + keys.vote(own.public_key)))
-        digests, heads, items, early, announced = (
+        gets += [under(layout.COMING_VOTES + keys.votes), Get(layout.UPGRADED)]
+        digests, heads, items, early, coming, gate = (
             await self._client.txn((), gets, (), self._deadline_s)
         ).items
         if not digests or recovery_epoch != self._recovery_epoch():
@@ -309,50 +309,44 @@ class Signer:
         vote, signed = vote_on(seen, own, last, is_first)
         if signed:
             await self._remember(feeder_id, signed)
-        ours = [each for each in items if each.key == keys.vote(own.public_key)]
+        ours = [each for each in items if each.key == key]
         stored = [  # A signature keeps the list under which it was first made.
             replace(each, replica_list=own.replica_list) if each.signature else each
             for each in votes_in(ours)
         ]
+        basis = recovery_epoch, own.replicas.number, digest.revision
+        ballot = _Ballot(feeder_id, vote, [unchanged(key, ours)], basis)
         if stored == [vote]:
-            revision = ours[0].revision
-        else:
-            key = keys.vote(own.public_key)
-            conditions: list[Condition] = [unchanged(key, ours)]
-            coming = Put(layout.COMING_VOTES + key, encode(vote))
-            outcome = decode(head.outcome.body, Outcome) if head and vote.signature else None
-            if self._has_copy and head and outcome and vote.signature != copied:
-                verified = partial(verify_list, cluster_key=own.cluster_key)
-                others = [each for each in seen.votes if each.key != vote.key]
-                if not has_a_majority([*others, vote], head, verified):
-                    # Another that came first would make this the vote that completes it.
-                    newest = max((each.revision for each in items), default=0)
-                    conditions.append(NoneNewer(keys.votes, under(keys.votes).end, newest))
-                elif not has_a_majority(seen.votes, head, verified):
-                    majority = signers(signed_by([*others, vote], head.outcome.body), own.replicas)
-                    return ComingVote(
-                        vote.signature, await self._announce(coming, announced), majority, outcome.length_s
-                    )
-            writes = Put(key, coming.value), Delete(coming.key)
-            result = await self._client.txn(conditions, writes, (), self._deadline_s)
-            if not result.succeeded:
-                raise _Overtaken
-            revision = result.revision
-            if vote.refusal not in ("", NOTHING_TO_SIGN):
-                message = "not signing the last outcome of feeder %s: %s"
-                log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
-        if vote.signature or vote.refusal:
-            self._settled[feeder_id] = recovery_epoch, own.replicas.number, digest.revision, revision
-        return None
+            self._settle(ballot, ours[0].revision)
+            return None
+        if not (self._has_copy and head and vote.signature) or is_published(items, head, own):
+            return ballot
+        found = await announce(self._client, keys, own, head, vote, items + coming, self._deadline_s)
+        if isinstance(found, Announced):
+            return ballot._replace(
+                conditions=[*ballot.conditions, unchanged(keys.digest, digests)], announced=found
+            )
+        # A signer of the last release may not announce, and its vote could make ours complete a majority.
+        return ballot if is_upgraded_in(gate) else ballot._replace(conditions=[*ballot.conditions, found])
 
-    async def _announce(self, coming: Put, stored: list[Item]) -> int:
-        """Stores a coming vote, and returns its revision. It is stored once, so a slow copy can catch up."""
-        if any(each.signature == decode(coming.value, Vote).signature for each in votes_in(stored)):
-            return stored[0].revision
-        result = await self._client.txn([unchanged(coming.key, stored)], [coming], (), self._deadline_s)
+    async def _store(self, ballot: _Ballot) -> None:
+        """Raises _Overtaken if the vote must be decided again."""
+        feeder_id, vote = ballot.feeder_id, ballot.vote
+        if ballot.basis[:2] != (self._recovery_epoch(), self._credentials().replicas.number):
+            raise _Overtaken
+        key = layout.FeederKeys(feeder_id).vote(vote.key)
+        writes = Put(key, encode(vote)), Delete(layout.COMING_VOTES + key)
+        result = await self._client.txn(ballot.conditions, writes, (), self._deadline_s)
         if not result.succeeded:
-            raise StoreUnavailable("an earlier try came first")
-        return result.revision
+            raise _Overtaken
+        if vote.refusal not in ("", NOTHING_TO_SIGN):
+            message = "not signing the last outcome of feeder %s: %s"
+            log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
+        self._settle(ballot, result.revision)
+
+    def _settle(self, ballot: _Ballot, revision: int) -> None:
+        if ballot.vote.signature or ballot.vote.refusal:
+            self._settled[ballot.feeder_id] = *ballot.basis, revision
 
     async def _evidence_of(self, head: Head, keys: layout.FeederKeys, read: list[Item]) -> Evidence | None:
         """The evidence of the head's round, if it can be decoded. It is usually among what was `read`."""
