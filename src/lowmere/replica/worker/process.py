@@ -147,7 +147,13 @@ class Worker:
         while self._ownerships and self._view and not self._has_missed_a_beat:
             if all(each.replica == self._id.replica for each in self._view.live):
                 return
-            await self._news.wait()
+            news = asyncio.create_task(self._news.wait())
+            ends = [news, *(task for _, task in self._ownerships.values())]
+            try:
+                await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                news.cancel()
+            self._leave([each for each, (_, task) in self._ownerships.items() if task.done()])
 
     def owners(self) -> list[Owner]:
         """Its ownership of each feeder that it has taken and not left."""
