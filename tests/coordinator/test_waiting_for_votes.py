@@ -125,7 +125,9 @@ async def test_an_outcome_that_waits_for_a_slow_copy_stops_nothing_until_the_cop
     scene, monkeypatch
 ):
     await store_round_2_unsigned(scene)
-    assert await new_signer(scene.store, scene.own, scene.clock, True)._vote(ROSTER.feeder_id, b"", 1)
+    assert (
+        await new_signer(scene.store, scene.own, scene.clock, True)._decide(ROSTER.feeder_id, 1)
+    ).announced
     monkeypatch.setattr(signatures, "COPY_S", 1000)
     health = await health_after(scene, monkeypatch, 10)
     assert health.running and not health.alarms

@@ -1,0 +1,55 @@
+"""Signers that vote at the same time publish nothing ahead of the copies, and none has to vote again."""
+
+import asyncio
+import time
+
+import pytest
+
+from lowmere.core.protocol.codec import encode
+from lowmere.replica.signer.signing import Signer, _Overtaken
+from lowmere.store import layout
+from lowmere.store.client import Client, Delete, under
+from lowmere.store.copy_notes import CopyNote
+from tests.deployment.coop import until
+from tests.protocol.replicas import credentials
+from tests.protocol.test_signer import KEYS
+from tests.protocol.world import SIGNING
+from tests.schedules.nodes import Disk
+from tests.store.test_copied_versions import first, store  # noqa: F401
+
+
+async def revision_of(client: Client) -> int:
+    return (await client.txn((), [under(KEYS.votes)])).revision
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+@pytest.mark.parametrize("seed", range(4))
+async def test_one_short_of_a_majority_vote_before_the_copies(store, names, seed, is_upgraded):  # noqa: F811
+    store.chance.seed(seed)
+    await store.txn((), [] if is_upgraded else [Delete(layout.UPGRADED)])
+    store.decide(1)
+    before = await revision_of(store)
+    looks = asyncio.gather(*(each._look() for each in store.new_signers(names)))
+    await asyncio.sleep(1)
+    stored, coming = (len(store._do(under(each))) for each in (KEYS.votes, layout.COMING_VOTES))
+    assert stored + coming == len(names) and not await store.version()
+    assert (stored, await revision_of(store) - before) == (
+        len(names) // 2,
+        len(names) + stored,
+    ) or not is_upgraded
+    for name in names:
+        store.put(layout.COPIES + name, encode(CopyNote(time.time(), await revision_of(store))))
+    await until(looks.done, 1)
+    assert await store.version() == 1 and not store._do(under(layout.COMING_VOTES))
+
+
+async def test_before_the_upgrade_a_vote_that_was_not_announced_makes_an_early_signer_wait(store):  # noqa: F811
+    await store.txn((), [Delete(layout.UPGRADED)])
+    store.decide(1)
+    signer, silent = store.new_signers("abc")[0], credentials(SIGNING, "abc")[1]
+    ballot = await signer._decide("feeder", 1)
+    await Signer(store, store.clock, Disk(), lambda: silent, int)._look()
+    with pytest.raises(_Overtaken):
+        await signer._store(ballot)
+    assert not ballot.announced and (await signer._decide("feeder", 1)).announced
