@@ -94,12 +94,15 @@ class Profiled(OnModbus):
         held = {
             step.value: self.held.get(step.address, 0) * (step.scale or 1) for step in self.profile.command
         }
-        self.set_kw = held.get("power", 0.0)
+        powers = [step for step in self.profile.command if step.value == "power"]  # one for each phase
+        self.set_kw = sum(self.held.get(step.address, 0) * step.scale / len(powers) for step in powers)
         for mode in (each for each in held if isinstance(each, ByDirection)):
             self.set_kw = {mode.charge: held["charge_power"], mode.discharge: -held["discharge_power"]}.get(
                 held[mode], 0.0
             )
-        if written.value == "hold_s" or self.profile.command[0].is_setting:
+        is_start = isinstance(written.value, ByDirection) and not written.stops  # of a forced run
+        is_setting = all(step.is_setting for step in self.profile.command if step.value == "hold_s")
+        if written.value == "hold_s" or is_setting or is_start:
             self.until_s = self.rig.time_s + (self.profile.watchdog_s or held["hold_s"])
 
 

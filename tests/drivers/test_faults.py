@@ -7,6 +7,7 @@ import itertools
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.devices.batteries.modbus import PROFILES, read_profile
@@ -14,15 +15,20 @@ from lowmere.farm.control_loop import SAMPLE_S
 from tests.drivers.faulty_devices import Home, Profiled, SunSpec
 from tests.farm.rig import SITE, Rig
 
-LIVE = [path.stem for path in sorted(PROFILES.iterdir()) if read_profile(path.stem, PROFILES).stops_in_time]
-DEVICES = {name: partial(Profiled, name) for name in ("acme.toml", *LIVE)}
+TIMEOUTS_S = {path.stem: read_profile(path.stem, PROFILES).timeout_s for path in sorted(PROFILES.iterdir())}
+DEVICES = {name: partial(Profiled, name) for name in ("acme.toml", *TIMEOUTS_S)}
 DEVICES |= {"704": partial(SunSpec, 704), "124": partial(SunSpec, 124), "home assistant": Home}
 
 
+def listed_for(name):
+    is_slow = TIMEOUTS_S.get(name, 0) > 5
+    return replace(SITE, timeout_s=TIMEOUTS_S[name], import_kw=95.0, export_kw=95.0) if is_slow else SITE
+
+
 async def charging_farm(name, folder, patch):
-    rig = Rig(folder)
+    rig = Rig(folder, site=(site := listed_for(name)))
     device = DEVICES[name](rig, patch, folder)
-    driver = open_driver(device.table, DriverContext(SITE, folder, False, rig))
+    driver = open_driver(device.table, DriverContext(site, folder, False, rig))
     rig.read, rig.command, rig.stop_battery = driver.read, driver.command, driver.stop_battery
     await rig.boot()
     rig.publish()
@@ -53,7 +59,11 @@ async def test_charging_ends_within_30_s_of_its_allowance_and_resumes_after_the_
         device = await charging_farm(name, next(folders), monkeypatch)
         device.faults = {request: fault}
         device.rig.program.round_client.machine.limits.check_refusal = "so it may not charge"
-        if late_s := [each for each in await charged_at(device, 120) if each > 30]:
+        if late_s := [
+            each
+            for each in await charged_at(device, 120 + listed_for(name).overrun_s)
+            if each > 30 + listed_for(name).overrun_s
+        ]:
             broken[request] = late_s
         device.faults, device.rig.program.round_client.machine.limits.check_refusal = {}, ""
         for _ in range(20):

@@ -15,9 +15,10 @@ from pytest import approx
 
 from lowmere.core.control.grant import LIFE_S
 from lowmere.core.grid.samples import Sample
+from lowmere.core.grid.site import USUAL_TIMEOUT_S
 from lowmere.core.live.ledger import GRANT_LIFE_S
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, open_driver
-from lowmere.devices.batteries.modbus import PROFILES, Profile, read_profile
+from lowmere.devices.batteries import DriverContext, open_driver
+from lowmere.devices.batteries.modbus import PROFILES, read_profile
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
@@ -159,21 +160,20 @@ def test_every_included_profile_loads_and_says_if_it_is_untried(tmp_path):
 
 
 def test_a_fixed_watchdog_ends_the_last_command_of_a_grant_in_time():
-    assert LIFE_S + LONGEST_WATCHDOG_S <= GRANT_LIFE_S
+    assert LIFE_S + USUAL_TIMEOUT_S <= GRANT_LIFE_S
 
 
-@pytest.mark.parametrize("profile", ["victron-ess", "huawei-luna", "fixed.toml"])
-def test_a_device_with_a_slow_timeout_opens_only_in_shadow_mode(tmp_path, profile):
-    fixed = "watchdog_s = 6\n" + ACME.replace('value = "hold_s", scale = 1', "value = 6")
-    (tmp_path / "fixed.toml").write_text(fixed)
-    table = {"kind": "modbus", "profile": profile, "host": LOOPBACK}
+def test_a_device_whose_timeout_is_over_a_minute_opens_only_in_shadow_mode(tmp_path):
+    (tmp_path / "slow.toml").write_text(
+        ACME.replace('value = "hold_s", scale = 1', 'value = "hold_s", scale = 61')
+    )
+    table = {"kind": "modbus", "profile": "slow.toml", "host": LOOPBACK}
     driver_for(table, tmp_path, shadow=True)
-    with pytest.raises(BadConfig, match=f"{profile} can only be read or run in shadow mode"):
+    with pytest.raises(BadConfig, match=r"slow\.toml can only be read or run in shadow mode"):
         driver_for(table, tmp_path)
 
 
-async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_among_them(monkeypatch):
-    monkeypatch.setattr(Profile, "stops_in_time", True)
+async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_among_them():
     system = {820: 9000, 821: -500, 822: 3000, 811: 1000, 812: 1000, 813: 1500, 843: 40}
     values = {(100, HOLDING, address): words(each, "INT16") for address, each in system.items()}
     values |= {(227, HOLDING, address): words(-200, "INT16") for address in (12, 13, 14)}
@@ -262,11 +262,7 @@ def float32(value):
         ),
     ],
 )
-async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(
-    profile, held, solar_kw, told, monkeypatch
-):
-    if profile == "huawei-luna":
-        monkeypatch.setattr(Profile, "stops_in_time", True)
+async def test_a_makers_profile_reads_and_commands_and_writes_no_setting_twice(profile, held, solar_kw, told):
     held = held | {address: [7] * len(each) for address, each in told.items()}
     with Registers({(1, HOLDING, address): each for address, each in held.items()}) as device:
         async with opened(

@@ -35,12 +35,12 @@ CEILING_KW = USUAL_KW + 0.2 * 200  # with the allowance that `publish` gives by 
 CHEAP_FIRST = np.where(np.arange(DAY) < 8, 0.1, 0.3)
 
 
-def farm_toml(folder: Path) -> Path:
+def farm_toml(folder: Path, site: Site | None = None) -> Path:
     return write_farm(
         folder / "farm",
         KEYS,
         "feeder",
-        SITE,
+        site or SITE,
         [Server("only", "127.0.0.1", 1, 1)],
         bytes(32),
         Settings(NOW * 900),
@@ -54,8 +54,8 @@ def flat(value: float) -> bytes:
 class Rig:
     """It is the program's clock and its driver."""
 
-    def __init__(self, folder: Path, shadow: bool = False) -> None:
-        self.path = farm_toml(folder)
+    def __init__(self, folder: Path, shadow: bool = False, site: Site | None = None) -> None:
+        self.path = farm_toml(folder, site)
         self.config = replace(read_farm_config(self.path), shadow=shadow)
         self.logbook = FarmDatabase(Path(self.config.data_dir))
         week = range(NOW - 7 * DAY, NOW)

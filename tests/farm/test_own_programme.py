@@ -53,6 +53,8 @@ async def test_a_modbus_profile_has_its_own_programme_unless_it_says_that_it_idl
     assert driver.has_own_programme != says_idle
 
 
-def test_each_included_profile_that_can_go_live_idles_after_its_timeout():
+def test_each_included_profile_but_huaweis_idles_after_its_timeout():
     profiles = [read_profile(path.stem, PROFILES) for path in PROFILES.glob("*.toml")]
-    assert {each.idles_after_timeout for each in profiles if each.stops_in_time} == {True}
+    assert [each.name for each in profiles if not each.idles_after_timeout] == [
+        "Huawei SUN2000 with LUNA2000"
+    ]

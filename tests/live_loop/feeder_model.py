@@ -47,6 +47,7 @@ class FeederModel:
     """By default load is 65% of the cap, fallback allowances add 20%, and awards would take it to 115%."""
 
     overruled = ()
+    timeout_s, is_timeout_listed = 0.0, True  # Over 0, every battery runs for that long after any command.
     worst_day_kw = None  # of all farms together, if an hourly sum has shown it
 
     def __init__(
@@ -110,6 +111,8 @@ class FeederModel:
             Site(f"farm-{n:03}", CAP_KW / len(self.want), Battery(4 * kw, kw, 1.0, 0.0), import_kw, 0.0)
             for n, (kw, import_kw) in enumerate(zip(self.battery_kw, self.import_kw, strict=True))
         )
+        if self.timeout_s and self.is_timeout_listed:
+            sites = tuple(replace(site, timeout_s=self.timeout_s) for site in sites)
         feeder = Feeder("f", CAP_KW, sites, bool(self.enrolled), self.response_s, losses=self.losses)
         self.feeder = feeder = replace(feeder, overruled=self.overruled)
         self.live.follow(CapsInForce(feeder, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(self.cap_kw))))
@@ -155,7 +158,7 @@ class FeederModel:
         now_s, second = self.now_s, int(self.now_s)
         noise = 1 + 0.002 * self.rng.standard_normal((2, len(self.want)))
         limits = self._usual_kw + self.allowance_kw, self.award_kw, self.battery_kw, self.import_kw
-        plant = self.load_kw, self.want, self.delay_s, self.is_stalled, self.is_off, noise
+        plant = self.load_kw, self.want, self.delay_s, self.is_stalled, self.is_off, noise, self.timeout_s
         _step_farms(
             now_s, self._states, self._heard, self._commands, self._sampled, self.power_kw, plant, limits
         )
@@ -247,7 +250,7 @@ def longest_over_s(draws, level=1.0):
 
 @numba.njit
 def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits):
-    load_kw, want, delay_s, is_stalled, is_off, noise = plant
+    load_kw, want, delay_s, is_stalled, is_off, noise, timeout_s = plant
     allowance_kw, award_kw, battery_kw, import_kw = limits
     second = int(now_s)
     for i in range(len(states)):
@@ -298,7 +301,7 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
                 signal,
             )
             ends_s = signal.issued_s + COMMAND_LIFE_S if now_s < states[i].lapses_s and row[0] > 0 else np.inf
-            kw, left_s = states[i].setpoint_kw, min(COMMAND_TIMEOUT_S, ends_s - now_s)
+            kw, left_s = states[i].setpoint_kw, timeout_s or min(COMMAND_TIMEOUT_S, ends_s - now_s)
         commands[i, second % _QUEUE, 0], commands[i, second % _QUEUE, 1] = kw, left_s
         kw, left_s = commands[i, (second - delay_s[i]) % _QUEUE]
         power_kw[i] = kw if left_s > 0 and not is_stalled[i] else 0.0

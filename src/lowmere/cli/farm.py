@@ -177,7 +177,9 @@ def check(
         untried.pop("solar", None)
     passed = replace(passed, is_solar_silent=found.is_solar_silent, has_panels="solar" in settings.driver)
     _say_untried(untried, passed.is_solar_silent, passed.has_panels)
-    passed = replace(passed, untried_kw=untried, has_own_programme=found.has_own_programme)
+    passed = replace(
+        passed, untried_kw=untried, has_own_programme=found.has_own_programme, timeout_s=found.timeout_s
+    )
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
         leave_shadow_mode(config)

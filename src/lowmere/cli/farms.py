@@ -22,6 +22,7 @@ IMPORT = typer.Option(help="The most that its grid connection may take. Charging
 EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
 BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
 CURTAILS = typer.Option("--curtails/--cannot-curtail", help="Whether an export cap can limit its solar.")
+TIMEOUT = typer.Option(help="How long the battery runs on with no command, if that is over 5 s. At most 60.")
 TARIFF = typer.Option(help="The tariff that it pays: see `lowmere tariff list`.")
 INSTALLED = typer.Option(
     "--installed/--not-installed", help="Whether it has a controller. Joining marks it as installed."
@@ -52,6 +53,7 @@ def add(
     tariff_id: Annotated[str, TARIFF] = MAIN_TARIFF,
     branch: Annotated[str, typer.Option(help="The branch of the feeder that it is on, if any.")] = "",
     curtails: Annotated[bool, CURTAILS] = True,
+    timeout_s: Annotated[float | None, TIMEOUT] = None,
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
@@ -70,6 +72,7 @@ def add(
         installed=installed,
         tariff_id=tariff_id,
         curtails=curtails,
+        timeout_s=timeout_s,
         insist=insist,
     )
     api.say(done)
@@ -90,6 +93,7 @@ def change(
     installed: Annotated[bool | None, INSTALLED] = None,
     tariff_id: Annotated[str | None, TARIFF] = None,
     curtails: Annotated[bool | None, CURTAILS] = None,
+    timeout_s: Annotated[float | None, TIMEOUT] = None,
     insist: Insist = False,
 ) -> None:
     """Change a farm's share, battery, connection, backup or tariff. A running farm hears of it by itself."""
@@ -106,6 +110,7 @@ def change(
         installed=installed,
         tariff_id=tariff_id,
         curtails=curtails,
+        timeout_s=timeout_s,
         insist=insist,
     )
     api.say(done)
@@ -185,6 +190,7 @@ def _line(farm: dict[str, Any]) -> str:
     line = "{site_id}  {feeder_id}  {standing:7}  share {share_kw:g} kW"
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
     line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
+    line += ", timeout {timeout_s:g} s" if farm["timeout_s"] else ""
     line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
     line += "" if farm["tariff_id"] == MAIN_TARIFF else "  tariff {tariff_id}"
     line += "" if farm["installed"] else "  (not installed)"

@@ -51,7 +51,8 @@ def init(
         typer.Option(
             help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
             "import_kw; and if wanted export_kw, backup_kwh, "
-            "branch_id, curtails, installed (0 or 1), tariff_id. Give it again for each further file."
+            "branch_id, curtails, installed (0 or 1), tariff_id, timeout_s. "
+            "Give it again for each further file."
         ),
     ] = [Path("sites.csv")],  # noqa: B006
     branches: Annotated[

@@ -20,8 +20,9 @@ def shown_progress(unit: str) -> Iterator[Callable[[int, int], None]]:
         bar = progress.add_task("Starting", total=None)
 
         def show(done: int, total: int) -> None:
+            before, step = progress.tasks[bar].completed, max(total // LINES, 1)
             progress.update(bar, description=f"{unit}s", completed=done, total=total)
-            if not console.is_terminal and done and done % max(total // LINES, 1) == 0:
+            if not console.is_terminal and done // step > before // step:
                 typer.echo(f"{unit} {done} of {total}", err=True)
 
         yield show

@@ -69,7 +69,8 @@ class FarmApp:
         backup = BackupGuard(driver, passed)
         is_tried = config.shadow or not passed or config.site.battery.kwh * config.site.battery.kw > 0
         is_undated = driver.has_undated_meter and not self._passed.is_for_stand_ins
-        devices = Devices(config.shadow, is_tried, self._passed.has_own_programme, is_undated)
+        timeout_s = 0.0 if config.shadow else max(self._passed.timeout_s, driver.fixed_timeout_s)
+        devices = Devices(config.shadow, is_tried, self._passed.has_own_programme, is_undated, timeout_s)
         self.loop = ControlLoop(self.round_client, driver, self._writer, clock, backup, devices)
         self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown

@@ -5,9 +5,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from lowmere.core.control.battery_response import LEAST_KW
-from lowmere.core.control.checks import UNDATED_ANSWER_S
-from lowmere.core.grid.site import MAX_RESPONSE_S, Site
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DeviceSample, Driver
+from lowmere.core.control.checks import UNDATED_ANSWER_S, unlisted_timeout
+from lowmere.core.grid.site import MAX_RESPONSE_S, MAX_TIMEOUT_S, USUAL_TIMEOUT_S, Site
+from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,
@@ -43,6 +43,7 @@ class Findings(NamedTuple):
     idle: DeviceSample  # the readings with the battery idle
     is_solar_silent: bool  # throughout
     has_own_programme: bool  # The battery ran by itself after a command had run out.
+    timeout_s: float = 0.0  # within which it stopped by itself
 
 
 async def check_installation(
@@ -71,7 +72,7 @@ async def check_installation(
     check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
-        return Findings(idle, bench.is_solar_silent, check.has_own_programme)
+        return Findings(idle, bench.is_solar_silent, check.has_own_programme, check.timeout_s)
     finally:
         try:
             await driver.close()
@@ -86,6 +87,9 @@ class _Check:
         self._bench, self._shown, self._ask = bench, shown, ask
         self._discharge_kw = 0.0  # at which that was tried; 0 for a battery that is all backup
         self.has_own_programme = False
+        self.timeout_s = float(
+            getattr(bench.driver, "fixed_timeout_s", 0.0)
+        )  # as the driver says, until it is tried
 
     async def readings(self) -> DeviceSample:
         """Read all the figures, and command nothing."""
@@ -106,6 +110,10 @@ class _Check:
         bench = self._bench
         idle = await self.readings()
         if has_battery := bool(bench.site.battery.kwh and bench.site.battery.kw):
+            if problem := unlisted_timeout(self.timeout_s, bench.site):
+                raise Undecided(
+                    f"{problem}, and let the controller run in shadow mode until it has heard that"
+                )
             bench.power_kw = power_kw or TEST_POWER * bench.site.battery.kw
             idle = await bench.settle_at_zero()
         if idle.demand_kw < -max(TOLERANCE * bench.power_kw, 1.0):
@@ -287,16 +295,20 @@ class _Check:
         """Charge, and fall silent. Nothing is even read, since any request restarts some devices' timers.
 
         A watchdog that stands between us and the battery may die too. It is given a long time, so that only
-        the battery's own can end the charge.
+        the battery's own can end the charge. The shortest timeout that it may have is tried first.
         """
         bench = self._bench
         is_relayed = getattr(bench.driver, "has_outside_watchdog", False)
-        for _ in range(TRIES):  # A figure that comes late can only make the battery seem slower.
-            await self._make_room(steps=1)
+        least_s, listed_s = max(self.timeout_s, USUAL_TIMEOUT_S), USUAL_TIMEOUT_S + bench.site.overrun_s
+        # A figure that comes late can only make the battery seem slower.
+        for timeout_s in [least_s] * (least_s < listed_s) + [listed_s] * TRIES:
+            await self._make_room(steps=1, more_s=timeout_s - USUAL_TIMEOUT_S)
             charging = await bench.await_move(bench.power_kw)
-            # LONGEST_WATCHDOG_S is as short as the last command of a grant.
-            await bench.command(bench.power_kw, MAX_RESPONSE_S if is_relayed else LONGEST_WATCHDOG_S)
-            silent_s = LONGEST_WATCHDOG_S - SAMPLE_S + bench.response_s
+            # USUAL_TIMEOUT_S is as short as the last command of a grant.
+            await bench.command(
+                bench.power_kw, MAX_RESPONSE_S + listed_s - USUAL_TIMEOUT_S if is_relayed else USUAL_TIMEOUT_S
+            )
+            silent_s = timeout_s - SAMPLE_S + bench.response_s
             bench.say(f"           now silent for {silent_s:.0f} s, as if the controller had died")
             after = await bench.fall_silent(silent_s, charging)
             # Back on its own programme, a battery may store spare solar. That takes nothing from the feeder.
@@ -305,6 +317,7 @@ class _Check:
             )
             if after.battery_kw < bench.tolerance_kw or is_spare:
                 bench.say("timeout    it had stopped by itself")
+                self.timeout_s = timeout_s
                 self.has_own_programme = abs(after.battery_kw) > bench.tolerance_kw
                 if self.has_own_programme or getattr(bench.driver, "has_own_programme", False):
                     bench.say(
@@ -315,9 +328,13 @@ class _Check:
         raise Failed(
             f"the battery still charged at {after.battery_kw:.1f} kW after {silent_s:.0f} s of silence, "
             f"so it would go on if {'Home Assistant' if is_relayed else 'the controller'} died: "
-            f"it must {rule} a watchdog of {LONGEST_WATCHDOG_S} s or less"
+            f"it must {rule} a watchdog of {listed_s:g} s or less"
+            + f", or the co-op must list its `timeout_s`, of up to {MAX_TIMEOUT_S} s"
+            * (listed_s < MAX_TIMEOUT_S)
         )
 
-    async def _make_room(self, steps: int) -> None:
+    async def _make_room(self, steps: int, more_s: float = 0.0) -> None:
         if self._discharge_kw:
-            await self._bench.make_room(steps * (CHARGING_S + self._bench.response_s), self._discharge_kw)
+            await self._bench.make_room(
+                steps * (CHARGING_S + self._bench.response_s) + more_s, self._discharge_kw
+            )

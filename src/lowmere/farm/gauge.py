@@ -22,7 +22,7 @@ def drained_kwh(site: Site, discharge_kw: float, for_s: float) -> float:
 
 def hidden_kwh(site: Site) -> float:
     """The most discharge that a sound gauge can hide, if it is late and its battery is slow."""
-    late_s = GAUGE_REPORT_S + MAX_RESPONSE_S + LAG_S
+    late_s = GAUGE_REPORT_S + MAX_RESPONSE_S + LAG_S + site.overrun_s
     return drained_kwh(site, site.battery.kw, late_s) + GAUGE_STEP * site.battery.kwh
 
 

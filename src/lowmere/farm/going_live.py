@@ -46,6 +46,7 @@ class Pass(Struct, frozen=True):
     is_solar_silent: bool = False  # It never answered: it may have been asleep, or wrongly addressed.
     has_panels: bool = False  # by the [driver] table's own word
     has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
+    timeout_s: float = 0.0  # within which the battery was seen to stop by itself
     # No check sets this. The devices are a test's, with an exact gauge and prompt readings.
     is_for_stand_ins: bool = False
 
@@ -112,11 +113,12 @@ def is_room_kept(data_dir: Path, now_s: float) -> bool:
 
 
 def site_to_check(config: Path) -> Site:
-    """The config's site, with any higher backup that the co-op has listed for it."""
+    """The config's site, with its timeout and any higher backup as the co-op has listed them."""
     settings = read_config(config, Installation)
     site, data_dir = settings.site, config.resolve().parent / settings.data_dir
     listed = (StateFile(data_dir).load().site if data_dir.is_dir() else None) or site
-    return replace(site, backup_kwh=max(site.backup_kwh, min(listed.backup_kwh, site.battery.kwh)))
+    backup_kwh = max(site.backup_kwh, min(listed.backup_kwh, site.battery.kwh))
+    return replace(site, backup_kwh=backup_kwh, timeout_s=listed.timeout_s)
 
 
 def whole_pass(config: Path) -> Pass:

@@ -25,6 +25,7 @@ class Figures(TypedDict, total=False):
     installed: bool | None
     tariff_id: str | None
     curtails: bool | None
+    timeout_s: float | None
 
 
 class Farms(Calls):

@@ -35,6 +35,7 @@ from lowmere.provision.rosters import (
     MOST_BYTES,
     OTHER_BRANCH_COLUMNS,
     SITE_COLUMNS,
+    TIMEOUT,
     branches_file,
     known_branch,
     known_feeder,
@@ -48,7 +49,7 @@ from lowmere.runtime.tables.table import TOTALS, column_key, shortened
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS, *LIVE_SUM_COLUMNS, EXPORT_CAP)
 KNOWN_BRANCH_COLUMNS = (*BRANCH_COLUMNS, *OTHER_BRANCH_COLUMNS)
-KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id")
+KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, *CONSTRAINT_COLUMNS, INSTALLED, "tariff_id", TIMEOUT)
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 CAP_TARGET_COLUMNS = ("branch_id", "site_id", "direction")
@@ -66,6 +67,7 @@ OTHER_WORDS = {
     "firm_cap_kw": {"firm"},
     "branch_id": {"branch", "transformer", "spur"},
     "curtails": {"curtail", "curtailable", "curtailment"},
+    TIMEOUT: {"timeout", "watchdog"},
     "tariff_id": {"tariff", "plan"},
 }
 

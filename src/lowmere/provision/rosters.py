@@ -15,6 +15,7 @@ from lowmere.core.grid.site import (
     MAX_LOSSES,
     MAX_METERS,
     MAX_RESPONSE_S,
+    MAX_TIMEOUT_S,
     SAFETY_RANGE,
     SHARE_ROUNDING,
     Battery,
@@ -36,7 +37,7 @@ CHECK_COLUMNS = ("safety", "design_rise", "design_shift_h", "firm_cap_kw", "unin
 LIVE_SUM_COLUMNS = ("losses", "guard")  # likewise
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
-INSTALLED = "installed"  # likewise
+INSTALLED, TIMEOUT = "installed", "timeout_s"  # likewise
 EXPORT_CAP = "export_cap_kw"  # of feeders.csv; empty for no limit
 CONSTRAINT_COLUMNS = ("branch_id", "curtails")  # of sites.csv; they may be left out, or empty
 BRANCH_COLUMNS = ("branch_id", "feeder_id", "cap_kw")
@@ -203,6 +204,8 @@ def _site(row: cells.Row, parse_id: Callable[[str], str], is_real: bool) -> Site
     given: dict[str, Any] = {
         column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)
     }
+    if row.cells.get(TIMEOUT):
+        given[TIMEOUT] = row.get(TIMEOUT, cells.between(0, MAX_TIMEOUT_S))
     if is_real:
         if not given.get("import_kw"):
             found = repr(row.cells["import_kw"]) if "import_kw" in row.cells else "no such column"

@@ -44,6 +44,8 @@ async def with_readable_rosters(client: Client, writes: Sequence[Operation]) -> 
                 f"feeder {feeder.feeder_id} would have a branch inside another, with an export cap or with "
                 "no sum of its own. That needs every replica to be upgraded"
             )
+        if slow := next((site for site in feeder.sites if site.timeout_s is not None), None):
+            raise UserError(f"the `timeout_s` of {slow.site_id} needs every replica to be upgraded")
         earlier[key] = Put(key, encode_as(feeder, EARLIER_ROSTER))
     return [earlier.get(each.key, each) for each in writes]
 

@@ -11,7 +11,7 @@ from lowmere.core.control.misreadings import Doubts, MisreadingWatch
 from lowmere.core.control.rescaled import RescaleWatch
 from lowmere.core.grid.history import MeterHistory
 from lowmere.core.grid.samples import Sample
-from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, Site
+from lowmere.core.grid.site import MOST_CONNECTIONS, RESPONSE_STEP_S, USUAL_TIMEOUT_S, Site
 
 # From a command until a meter whose readings have no time must show it. Any longer, and they may be old.
 UNDATED_ANSWER_S = 15
@@ -24,6 +24,7 @@ class Devices(NamedTuple):
     is_battery_tried: bool  # by the check, which may have seen only a meter
     has_own_programme: bool  # The check saw the battery run after a command had run out.
     has_undated_meter: bool  # whose readings may have been delayed unseen
+    timeout_s: float = 0.0  # for which the battery runs on with no command, by the check or the driver
 
 
 class DeviceChecks:
@@ -64,6 +65,8 @@ class DeviceChecks:
         if has_battery(site) and not self._devices.is_battery_tried:
             sentence = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
             found.append(Finding(Condition.UNTRIED, sentence))
+        if has_battery(site) and (sentence := unlisted_timeout(self._devices.timeout_s, site)):
+            found.append(Finding(Condition.TIMEOUT_UNLISTED, sentence))
         return found
 
     def doubts(self, sample: Sample, site: Site, history: MeterHistory, interval: int) -> Doubts | None:
@@ -74,6 +77,16 @@ class DeviceChecks:
             return None
         is_followed = self.cross_check.followed_s == sample.taken_s
         return self._misreadings.sampled(sample, site, lambda: history.week_before(interval), is_followed)
+
+
+def unlisted_timeout(timeout_s: float, site: Site) -> str:
+    """Why a battery with this timeout may not run, as the site is listed; empty if it may."""
+    if timeout_s <= (listed_s := USUAL_TIMEOUT_S + site.overrun_s):
+        return ""
+    return (
+        f"its timeout is {timeout_s:g} s, but the co-op allows for {listed_s:g} s: ask the operator to run "
+        f"`lowmere farms change {site.site_id} --timeout-s {timeout_s:g}`"
+    )
 
 
 def _is_in_watts(grid_kw: float, site: Site, history: MeterHistory, interval: int) -> bool:

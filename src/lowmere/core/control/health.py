@@ -57,6 +57,7 @@ class Condition(Effect, Enum):
     OVERRUN = Effect("it ran harder than it was told to", part="setpoint")
     # checks.py
     UNTRIED = Effect("`lowmere farm check` has not tried it", NONE, NONE, "battery")
+    TIMEOUT_UNLISTED = Effect("the co-op keeps no room for its long timeout", NONE, NONE, "battery")
     # battery_response.py
     CHARGE_UNSEEN = Effect("no figure shows it charging", NONE, FULL)
     DISCHARGE_UNSEEN = Effect("no figure shows it discharging", FULL, NONE)

@@ -20,6 +20,10 @@ Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
 SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
+# A battery's timeout: how long it runs on after its last command. A grant is used for 25 s, and is over in 30
+# with the usual one. A longer one must be listed, and the grant is reserved for so much longer.
+USUAL_TIMEOUT_S, MAX_TIMEOUT_S = 5, 60
+Timeout = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S)]
 RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
@@ -64,6 +68,14 @@ class Site(msgspec.Struct, frozen=True):
     tariff_id: str = MAIN_TARIFF
     branch_id: str = ""  # of the innermost branch that it is on, if any
     curtails: bool = True  # whether its controller can limit its solar. Only an export cap asks it to.
+    # Stated, a battery whose timeout can't be set to the second can go live. Unstated by default, since the
+    # feeder keeps room for it: see journal/decisions/batteries-with-long-timeouts.md.
+    timeout_s: Timeout | None = None
+
+    @property
+    def overrun_s(self) -> float:
+        """For how much longer than usual its battery may run on, if its controller dies."""
+        return max((self.timeout_s or 0.0) - USUAL_TIMEOUT_S, 0.0)
 
     @property
     def connection_kw(self) -> tuple[float, float]:

@@ -50,7 +50,8 @@ class Constraint(NamedTuple):
     @property
     def farms(self) -> tuple[Sequence[str], bytes, bytes]:
         """Its members and their kW. A lease or a sum counts only while these stay the same."""
-        return self.sums.bounds.site_ids, self.steered_kw.tobytes(), self.sums.bounds.battery_kw.tobytes()
+        batteries = self.sums.bounds.battery_kw.tobytes() + self.sums.overrun_s.tobytes()
+        return self.sums.bounds.site_ids, self.steered_kw.tobytes(), batteries
 
     def cap_kw(self, at_s: float) -> float:
         """The cap in force at this time, which may be 0. All of the live loop gets it here."""

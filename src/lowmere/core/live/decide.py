@@ -21,6 +21,7 @@ from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
+from lowmere.core.live.ledger import overrun_reserve_kw
 from lowmere.core.live.means import NOISE_SIGMAS
 from lowmere.core.live.meters import METERS_NEEDED, FeederMeters, MeterReading
 from lowmere.core.live.record import ConstraintState, LoopState, Sent
@@ -109,7 +110,8 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
     # Add a margin for clock error: assume that the misdated seconds ran at the cap.
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
     unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, cap_kw, own.gaps, tick.is_metered)
-    seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s)
+    overrun_kw = overrun_reserve_kw(constraint.sums.bounds.battery_kw, constraint.sums.overrun_s, cap_kw)
+    seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s, reserve_kw=seen.reserve_kw + overrun_kw)
     if constraint.exporters:
         seen = seen._replace(reserve_kw=seen.reserve_kw + charging.ended_kw(seen.taken_s - response_s))
         parts = _regulate_export(tick, constraint.exporters, own, seen, cap_kw)
@@ -134,8 +136,9 @@ def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) ->
     """The lowest cap that may be in force by the time that farms have answered a signal."""
     interval, into_s = divmod(tick.now_s, INTERVAL_S)
     soon_s = tick.now_s + tick.response_s + PERIOD_S + tick.clock_error_s
+    stopped_s = soon_s + float(constraint.sums.overrun_s.max(initial=0))  # if their controllers die
     last = own.log.means.intervals.get(int(interval) - 1) if into_s < tick.clock_error_s else None
-    times_s = tick.now_s - min(tick.clock_error_s, into_s), tick.now_s, soon_s
+    times_s = tick.now_s - min(tick.clock_error_s, into_s), tick.now_s, soon_s, stopped_s
     return min(*map(constraint.cap_kw, times_s), last.cap_kw if last else math.inf)
 
 

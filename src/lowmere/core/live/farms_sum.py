@@ -39,6 +39,8 @@ class FarmsSum:
 
     def __init__(self, feeder: Feeder, bounds: FarmBounds) -> None:
         self.bounds, self.largest_connection_kw = bounds, float(bounds.import_kw.max(initial=0))
+        overruns_s = {site.site_id: site.overrun_s for site in feeder.sites}
+        self.overrun_s: Floats = np.array([overruns_s[site_id] for site_id in bounds.site_ids], float)
         self._covers_lies = feeder.guard == "connection"  # and not only a meter that reads nothing
         whole = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
         self._lowest_kw = whole.low_kw.astype(float)

@@ -5,12 +5,14 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import MAX_RESPONSE_S
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
 
 GRANT_LIFE_S = 30.0  # from a signal's issue, until no command that is sent rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
 SAMPLE_AGE_S = 3.0  # of the sample that a farm reports in a tick
 MOST_RISE = 2.0  # times its kW: a battery can go from full discharge to full charge
+LARGEST_STEP = 0.6  # of the cap: the step in load that must be held at any moment (L2)
 _KEPT = int((MAX_RESPONSE_S + GRANT_LIFE_S) / 2)  # increments: signals that give one are over 2 s apart
 
 
@@ -19,11 +21,21 @@ def rounding_s(now_s: float, taken_s: float) -> float:
     return (taken_s - now_s) % 1
 
 
+def overrun_reserve_kw(battery_kw: Floats, overrun_s: Floats, cap_kw: float) -> float:
+    """What to keep free of an interval's mean, for batteries that no cut can stop until their timeouts.
+
+    Their controllers may all die as load steps up, too late in the interval for any of it to be given back.
+    """
+    most_kw_s = LARGEST_STEP * cap_kw * float(overrun_s.max(initial=0))
+    return min(float(battery_kw @ overrun_s), most_kw_s) / INTERVAL_S
+
+
 class Ledger:
     """An owner's account of its own signals. It starts by assuming the worst of the last owner's."""
 
-    def __init__(self, now_s: float, battery_kw: Floats) -> None:
-        """`battery_kw` is by farm."""
+    def __init__(self, now_s: float, battery_kw: Floats, overrun_s: Floats | float = 0.0) -> None:
+        """`battery_kw` is by farm, and so is `overrun_s`, by which its battery may outlast a grant."""
+        self._overrun_s = overrun_s
         self._battery_kw, self.total_kw = np.ascontiguousarray(battery_kw), float(battery_kw.sum())
         self._increments = np.full((_KEPT, 2), -np.inf)  # a ring: when each was issued, and its size
         self._increments[0], self._count = (now_s + OVERLAP_S, MOST_RISE), 1
@@ -50,7 +62,7 @@ class Ledger:
         In kW: the increments that it can't show; the batteries of the farms that are present; what absent
         farms' grants may add to their bounds; and the least that those add to the total.
         """
-        signalled_s = self._signalled_s + self._late_s
+        signalled_s = self._signalled_s + self._late_s + self._overrun_s
         arrays = reading.age, reading.least_kw, self._battery_kw, room_kw, signalled_s, self._increments
         return _account(reading.taken_s - response_s, *arrays)  # type: ignore[no-any-return]
 

@@ -52,7 +52,7 @@ class ConstraintState(Struct, dict=True, omit_defaults=True):
         """What has been granted under this cap, and to its members' batteries. Both begin at their worst."""
         if not self.leases:
             self.leases = (
-                Ledger(now_s, constraint.steered_kw),
+                Ledger(now_s, constraint.steered_kw, constraint.sums.overrun_s),
                 GrantedCharging(constraint.sums.bounds.battery_kw),
             )
         return self.leases

@@ -16,8 +16,6 @@ from lowmere.runtime.clock import Clock
 __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "ReservingDriver", "open_driver"]
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
-# That a battery with a fixed timeout may take to stop: a grant is used for 25 s, and must be over in 30.
-LONGEST_WATCHDOG_S = 5
 _BUILT_IN = {
     "sunspec": f"{__name__}.sunspec:KIND [modbus]",
     "modbus": f"{__name__}.modbus:KIND [modbus]",
@@ -51,6 +49,10 @@ class ReservingDriver(Driver, Protocol):
     def has_own_programme(self) -> bool:
         """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
 
+    @property
+    def fixed_timeout_s(self) -> float:
+        """For how long the device is known to run on after a command, whatever its `hold_s`; else 0."""
+
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""
 
@@ -78,4 +80,5 @@ def open_driver(table: dict[str, Any], farm: DriverContext) -> ReservingDriver:
     """The driver that a [driver] table describes. Raises BadConfig, naming the key. It touches no device."""
     added = {each.name: each.value for each in entry_points(group=ENTRY_POINT_GROUP)}
     # A built-in name always wins, so installing a package can't change what runs a battery.
-    return GuardedDriver(open_device("driver", table, added | _BUILT_IN, farm), farm.shadow, farm.clock)
+    driver = open_device("driver", table, added | _BUILT_IN, farm)
+    return GuardedDriver(driver, farm.shadow, farm.clock, farm.site.overrun_s)

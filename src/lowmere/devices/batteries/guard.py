@@ -13,6 +13,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import USUAL_TIMEOUT_S
 from lowmere.runtime.clock import Clock
 
 PATIENCE_S = 10.0  # for which a caller waits
@@ -31,8 +32,10 @@ async def stop_battery(driver: Any) -> None:
 class GuardedDriver:
     """A `ReservingDriver` around any `Driver`. It never hangs, and in shadow mode it passes on no command."""
 
-    def __init__(self, driver: Any, shadow: bool, clock: Clock) -> None:
+    def __init__(self, driver: Any, shadow: bool, clock: Clock, overrun_s: float = 0.0) -> None:
         self._driver, self._shadow, self._clock = driver, shadow, clock
+        self.fixed_timeout_s = float(getattr(driver, "fixed_timeout_s", 0.0))
+        self._longest_timeout_s = max(self.fixed_timeout_s, USUAL_TIMEOUT_S + overrun_s if overrun_s else 0.0)
         self.can_curtail = bool(getattr(driver, "can_curtail", False))
         self.has_outside_watchdog = bool(getattr(driver, "has_outside_watchdog", False))
         self.has_undated_meter = bool(getattr(driver, "has_undated_meter", False))
@@ -139,7 +142,8 @@ class GuardedDriver:
         if (left_s := hold_s - math.floor(self._clock.uptime_s() - self._sent_s)) <= 0:
             raise TimeoutError("the command ran out while the device was busy")
         if battery_kw:
-            self._silence_s = max(self._silence_s, min(hold_s + SHORTEST_HOLD_S, ABANDON_S))
+            runs_s = max(min(hold_s, ABANDON_S - SHORTEST_HOLD_S), self._longest_timeout_s)
+            self._silence_s = max(self._silence_s, runs_s + SHORTEST_HOLD_S)
         await self._driver.command(battery_kw, left_s)
         self._refuse_if_late(self._sent_s)
 

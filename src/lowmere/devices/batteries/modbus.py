@@ -11,9 +11,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, DeviceSample
-from lowmere.core.grid.site import UNSTATED_KW, Site
-from lowmere.devices.batteries import LONGEST_WATCHDOG_S, DriverContext, DriverFactory
+from lowmere.core.grid.site import MAX_TIMEOUT_S, UNSTATED_KW, Site
+from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.config import Host, ModbusUnit, NoSolar, Port
 from lowmere.devices.modbus import ModbusClient, NoAnswer, NoConnection, Refused
 from lowmere.devices.registers import (
@@ -129,7 +130,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     reserve: Reserve | None = None
     word_order: WordOrder = "big"
     # After how long the device stops by itself, if that is fixed and no step writes `hold_s`.
-    watchdog_s: Annotated[float, Meta(gt=0, le=60)] | None = None
+    watchdog_s: Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)] | None = None
     # On, the feeder keeps no room for this battery's full power while its farm is absent. Off by default,
     # since many devices return to their own programme. Turn it on if the device holds 0 kW after its timeout.
     # See journal/decisions/batteries-with-their-own-programme.md.
@@ -146,10 +147,11 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     @property
-    def stops_in_time(self) -> bool:
-        """Whether the device ends every command by itself before the grant behind it is over."""
-        counts_seconds = any(step.value == "hold_s" and abs(step.scale or 0) <= 1 for step in self.command)
-        return counts_seconds or (self.watchdog_s or math.inf) <= LONGEST_WATCHDOG_S
+    def timeout_s(self) -> float:
+        """For how long the device may run on after a command; 0 if it counts that command's own seconds."""
+        steps_s = (abs(step.scale or 0) for step in self.command if step.value == "hold_s")
+        set_s = [0 if step_s <= 1 else math.ceil(COMMAND_TIMEOUT_S / step_s) * step_s for step_s in steps_s]
+        return min([*set_s, self.watchdog_s or math.inf])
 
 
 class ModbusConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -169,11 +171,12 @@ class ModbusDriver:
 
     def __init__(self, config: ModbusConfig, farm: DriverContext) -> None:
         self._config, self._profile = config, read_profile(config.profile, farm.folder)
-        if not (farm.shadow or self._profile.stops_in_time):
+        self.fixed_timeout_s = self._profile.timeout_s
+        if not farm.shadow and self.fixed_timeout_s > MAX_TIMEOUT_S:
             raise BadConfig(
                 f"`driver.profile`: {config.profile} can only be read or run in shadow mode, since its "
-                "battery would charge on for too long if the controller died (going live needs a timeout "
-                f"that is set to the second, or fixed at {LONGEST_WATCHDOG_S} s or less)"
+                f"battery would charge on for {self.fixed_timeout_s:g} s if the controller died (going live "
+                f"needs a timeout of {MAX_TIMEOUT_S} s or less)"
             )
         _check_range(config.profile, self._profile, farm.site)
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
@@ -238,7 +241,8 @@ class ModbusDriver:
         async with self._modbus_lock:
             for step in self._profile.command:
                 is_enabling &= step.value not in _POWERS
-                if step.value == "hold_s" or (errors and not step.stops):
+                may_restart = not step.stops and bool(errors or isinstance(step.value, ByDirection))
+                if step.value == "hold_s" or may_restart:
                     continue
                 try:
                     may_be_held = not errors and (step.is_setting or (is_enabling and not step.stops))

@@ -14,8 +14,9 @@ class ReloadingDriver:
 
     def __init__(self, driver_for: Callable[[Site], ReservingDriver], machine: FarmMachine) -> None:
         self._driver_for, self._machine = driver_for, machine
-        self._battery, self._driver = machine.site.battery, driver_for(machine.site)
+        self._site, self._driver = machine.site, driver_for(machine.site)
         self.reads_solar = getattr(self._driver, "reads_solar", True)  # or is told that there is none
+        self.fixed_timeout_s = getattr(self._driver, "fixed_timeout_s", 0.0)
         self.has_undated_meter = getattr(self._driver, "has_undated_meter", False)
 
     async def read(self) -> DeviceSample:
@@ -58,8 +59,9 @@ class ReloadingDriver:
         await self._driver.close()
 
     async def _current(self) -> ReservingDriver:
-        if (site := self._machine.site).battery != self._battery:
+        site = self._machine.site
+        if (site.battery, site.overrun_s) != (self._site.battery, self._site.overrun_s):
             with contextlib.suppress(OSError):  # The battery then stops by itself.
                 await self._driver.close()
-            self._battery, self._driver = site.battery, self._driver_for(site)
+            self._site, self._driver = site, self._driver_for(site)
         return self._driver

@@ -67,6 +67,7 @@ LATER_FIELDS = [
     ("parent_id", ""),
     ("site_id", ""),
     ("direction", "import"),
+    ("timeout_s", None),
 ]  # that rosters have gained since run format 2, with their defaults
 MOST_MISSING = 1 / 3  # of a feeder's readings, beyond which the file is more likely wrong than the meters
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from lowmere.core.grid.site import MAIN_TARIFF, MAX_AMOUNT, Amount, Efficiency
+from lowmere.core.grid.site import MAIN_TARIFF, MAX_AMOUNT, Amount, Efficiency, Timeout
 
 CapKw = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
 EnrolmentStatus = Literal["new", "invited", "joined", "revoked"]
@@ -28,6 +28,7 @@ class FarmRow(Struct, frozen=True):
     tariff_id: str = MAIN_TARIFF
     branch_id: str = ""  # empty: on no branch
     curtails: bool = True  # whether its controller can limit its solar
+    timeout_s: Timeout | None = None  # for which its battery runs on with no command, if that is over 5 s
 
 
 class ListedFarm(FarmRow, frozen=True, kw_only=True):

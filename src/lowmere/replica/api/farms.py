@@ -14,6 +14,7 @@ from lowmere.core.grid.site import (
     Efficiency,
     Feeder,
     Site,
+    Timeout,
     checked_id,
 )
 from lowmere.core.protocol.price_book import checked_tariff_id
@@ -67,6 +68,7 @@ class FarmChange(PartialChange, frozen=True):
     installed: bool | None = None
     tariff_id: str | None = None
     curtails: bool | None = None
+    timeout_s: Timeout | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -277,6 +279,7 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         tariff_id=site.tariff_id,
         branch_id=site.branch_id,
         curtails=site.curtails,
+        timeout_s=site.timeout_s,
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),
@@ -302,4 +305,5 @@ def _site(row: FarmRow) -> Site:
         tariff_id=row.tariff_id,
         branch_id=row.branch_id,
         curtails=row.curtails,
+        timeout_s=row.timeout_s,
     )
