@@ -115,6 +115,7 @@ async def test_solar_is_above_its_fallback_only_under_a_timer_that_ends_there(mo
             for limit_kw, fallback_kw, most_kw in (5.2, 10, 5), (math.inf, math.inf, 50), (40, 10, leased_kw):
                 await driver.limit_solar(limit_kw, fallback_kw, 60)
                 assert farm.most_solar_kw == most_kw
+            assert driver.lacks_solar_timer == (leased_kw == 10)
             await driver.limit_solar(40, 10, 2)
             await asyncio.sleep(2.1)
             assert farm.most_solar_kw == 10

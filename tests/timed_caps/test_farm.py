@@ -11,7 +11,7 @@ from tests.farm.rig import NOW, SITE, Rig
 from tests.open_bugs import still_open
 
 
-async def limited(folder, first, direction="export", shadow=False, can_curtail=True):
+async def limited(folder, first, direction="export", shadow=False, can_curtail=True, lacks_timer=False):
     """A farm with a limit of 10 kW for an hour from interval `first`, and what its inverter is sent."""
 
     async def limit_solar(limit_kw, fallback_kw, hold_s):
@@ -19,6 +19,7 @@ async def limited(folder, first, direction="export", shadow=False, can_curtail=T
 
     rig, sent = Rig(folder, shadow=shadow), []
     rig.can_curtail, rig.limit_solar = can_curtail, limit_solar
+    rig.lacks_solar_timer = lacks_timer
     await rig.boot()
     rig.publish(1)
     client, own = (
@@ -33,13 +34,19 @@ async def limited(folder, first, direction="export", shadow=False, can_curtail=T
 async def test_an_inverter_falls_back_to_a_limit_that_is_about_to_begin_in_case_its_controller_stops(
     tmp_path,
 ):
-    _, sent = await limited(tmp_path, NOW + 1)
+    _, sent = await limited(tmp_path, NOW + 1, lacks_timer=True)
     assert sent[-1] == (math.inf, pytest.approx(9.8))
 
 
-@still_open("an inverter with no timer would then be held at that limit until it began")
-async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path):
-    _, sent = await limited(tmp_path, NOW + 2)
+@pytest.mark.parametrize("ahead", [2, 90])
+async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path, ahead):
+    _, sent = await limited(tmp_path, NOW + ahead)
+    assert sent[-1][0] == math.inf and sent[-1][1] <= 10
+
+
+@still_open("it would then be held at that limit until it began")
+async def test_an_inverter_with_no_timer_falls_back_to_a_limit_that_begins_later(tmp_path):
+    _, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
     assert sent[-1][1] <= 10
 
 

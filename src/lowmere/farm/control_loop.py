@@ -128,6 +128,7 @@ class ControlLoop:
         interval = self._clock.now_s() // INTERVAL_S
         self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
+        self.battery.lacks_solar_timer = self._driver.lacks_solar_timer
         self.command = command = self._round_client.turn(cautious)
         self._writer.outlook = self._round_client.machine.limits.outlook
         self._writer.tariff_id = self.battery.site.tariff_id

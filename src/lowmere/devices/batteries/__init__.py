@@ -46,6 +46,10 @@ class ReservingDriver(Driver, Protocol):
         """Whether it is set up for `limit_solar`."""
 
     @property
+    def lacks_solar_timer(self) -> bool:
+        """Whether the solar inverter can't go to its fallback by itself, and so is always held there."""
+
+    @property
     def has_own_programme(self) -> bool:
         """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
 

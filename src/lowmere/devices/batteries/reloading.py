@@ -46,6 +46,11 @@ class ReloadingDriver:
         return getattr(self._driver, "can_curtail", False)
 
     @property
+    def lacks_solar_timer(self) -> bool:
+        """Whether the solar inverter can't go to its fallback by itself, and so is always held there."""
+        return getattr(self._driver, "lacks_solar_timer", False)
+
+    @property
     def has_own_programme(self) -> bool:
         """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
         return getattr(self._driver, "has_own_programme", False)

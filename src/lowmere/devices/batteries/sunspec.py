@@ -100,6 +100,7 @@ class SunSpecDriver:
         ]
         self._controls = [each for each in controls if wanted in (None, each.NUMBER)]
         self.can_curtail, self._charging_kw = config.curtail, 0.0
+        self.lacks_solar_timer = True  # until it has shown one
         # Model 124's switch for charging from the grid has no timeout. Assumed until model 704 is found.
         self.has_own_programme = wanted != PowerSetpoint.NUMBER
         self._modbus_lock = asyncio.Lock()
@@ -192,7 +193,7 @@ class SunSpecDriver:
             limit_kw = max(limit_kw - self._charging_kw, 0.0)
         async with self._modbus_lock:
             try:
-                await OutputLimit(inverter, self._clock).set(
+                self.lacks_solar_timer = not await OutputLimit(inverter, self._clock).set(
                     limit_kw * 1e3, fallback_kw * 1e3, math.ceil(hold_s)
                 )
             except OSError as error:

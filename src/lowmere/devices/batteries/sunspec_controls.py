@@ -170,8 +170,8 @@ class OutputLimit(_Model):
 
     NUMBER, LAST = models.CONTROLS, models.OUTPUT_PERCENT
 
-    async def set(self, limit_w: float, fallback_w: float, hold_s: int) -> None:
-        """Write the limit, and read it back."""
+    async def set(self, limit_w: float, fallback_w: float, hold_s: int) -> bool:
+        """Write the limit, and read it back. Returns whether a timer ends it."""
         most_w = await self._device.measure(models.MOST_OUTPUT_W)
         percent, fallback = (100 * w / most_w if w < most_w else 100.0 for w in (limit_w, fallback_w))
         safe = min(percent, fallback)
@@ -189,6 +189,8 @@ class OutputLimit(_Model):
             except OSError:
                 await self._device.write(controls, {models.OUTPUT_LIMITED: 1, models.OUTPUT_PERCENT: safe})
                 raise
+            return True
+        return False
 
     async def _lease(self, controls: list[int], percent: float, fallback: float, hold_s: int) -> None:
         points = {

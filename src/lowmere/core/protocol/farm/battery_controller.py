@@ -40,9 +40,9 @@ from lowmere.learning.model import ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
 SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
-# The inverter's fallback is under the caps of this interval and the next, so a restart passes none. Any more
-# would cost sun, since an inverter with no timer is always held at its fallback.
-FALLBACK_INTERVALS = 2
+# An inverter's fallback is under every cap that the farm has heard of, since its controller may stay stopped.
+# But one with no timer is always held at its fallback, so it goes by this interval's caps and the next's.
+UNTIMED_INTERVALS = 2
 _ALL_TIME = 0, 2**31
 
 
@@ -83,6 +83,7 @@ class BatteryController:
         self.keeps_full = False  # at the farmer's wish. It changes the targets, and never a bound.
         self.scale = Scale.PROVED
         self.can_curtail = False  # whether the installer has set its solar inverter up to be limited
+        self.lacks_solar_timer = False  # with which that inverter would go to its fallback by itself
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
         # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
@@ -212,7 +213,7 @@ class BatteryController:
         self._during = time_of_step(step), time_of_step(step + 1)
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
-        if later := self._export_share(FALLBACK_INTERVALS):
+        if later := self._export_share(UNTIMED_INTERVALS if self.lacks_solar_timer else _ALL_TIME[1]):
             command = command._replace(solar_fallback_kw=later.kw)
         if command.troubles or not sample.has_solar:
             self.control_state["price_leave_kw"] = math.inf
