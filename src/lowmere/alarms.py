@@ -94,6 +94,7 @@ class AlarmKind(StrEnum):
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
     CLOCKS_DIFFER = "clocks_differ", NOTICE
     FEEDER_GIVEN_UP = "feeder_given_up", NOTICE
+    FEEDER_SHED = "feeder_shed", ALARM
     OUTSIDE_COPY_FAILING = "outside_copy_failing", ALARM
     HISTORY_MISSING = "history_missing", NOTICE
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM

@@ -12,7 +12,8 @@ from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
-from lowmere.replica.link.batches import SILENT_BEATS, SLOW_BEATS, Link, Wire
+from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
+from lowmere.replica.ownership.patience import SLOW_BEATS
 from lowmere.runtime.pki.tls import trusting
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link

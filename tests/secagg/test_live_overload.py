@@ -138,11 +138,14 @@ def test_minutes_in_which_every_datagram_is_late_cause_no_deal_and_the_sums_come
     assert not any(map(feeder.error_kw, feeder.readings))
 
 
-def test_farms_that_are_heard_again_one_by_one_after_a_stall_cause_no_deal():
+@pytest.mark.parametrize("stall_s", [40, 400])
+def test_farms_that_are_heard_again_one_by_one_after_a_stall_cause_no_deal(stall_s):
     (feeder := Feeder(60)).run(3)
-    stalled_until_s = {farm: feeder.now_s + 40 + 30 * (farm not in feeder.others()) for farm in feeder.farms}
+    stalled_until_s = {
+        farm: feeder.now_s + stall_s + 30 * (farm not in feeder.others()) for farm in feeder.farms
+    }
     feeder.datagram_delays_s = lambda farm, message: [0.0] * (feeder.now_s > stalled_until_s[farm])
-    assert not feeder.run(12)[-1].absent.any() and feeder.deals == 1
+    assert not feeder.run(stall_s / 10 + 8)[-1].absent.any() and feeder.deals == 1
 
 
 def test_keepers_that_are_all_slow_to_check_a_stock_cause_no_deal():

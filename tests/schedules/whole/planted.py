@@ -23,8 +23,7 @@ from lowmere.replica.api import caps
 from lowmere.replica.monitoring import draw_records
 from lowmere.replica.owner import operator_changes
 from lowmere.replica.owner.round_driver import RoundDriver
-from lowmere.replica.ownership import heartbeat
-from lowmere.replica.ownership import plan as ownership
+from lowmere.replica.ownership import heartbeat, store_pace
 from lowmere.replica.worker import resignations
 from tests.schedules.whole.plant import Yard
 
@@ -126,7 +125,7 @@ PLANTED = {
         (resignations, "is_out_of_reach", lambda *_: False),
     ),
     "rounds_stop_while_every_disk_is_slow": Bug(
-        "every_disk_stays_slow", "RECOVERY", (ownership, "SLOW_WRITE_S", ownership.WRITE_S)
+        "every_disk_stays_slow", "RECOVERY", (store_pace, "SLOW_WRITE_S", store_pace.WRITE_S)
     ),
     "a_revoked_farm_goes_on_for_two_rounds": Bug(
         "a_farm_is_revoked", "SHUT_OUT", (Session, "_take_refusal", _take_refusal_lightly)

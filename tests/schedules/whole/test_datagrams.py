@@ -6,7 +6,8 @@ import math
 
 import pytest
 
-from lowmere.core.protocol.live_sum.messages import TickReport
+from lowmere.core.protocol.live_sum.messages import PadStock, TickReport
+from lowmere.replica.ownership.shedding import Shedding
 from tests.schedules.history import FarmSaid
 from tests.schedules.whole.scenario import REPLICAS, Fault
 from tests.schedules.whole.visits import run, status_of, until, watch
@@ -117,5 +118,28 @@ def test_a_farms_list_of_what_it_has_sent_counts_each_report_that_left_as_a_data
         said = (each for _, each in world.history if isinstance(each, FarmSaid) and each.site_id == "farm-04")
         totals = {each.kind: each.messages for each in writer._database.totals()}
         assert totals["TickReport"] == sum(isinstance(each.message, TickReport) for each in said) >= 3
+
+    run(visit, round_s=3600)
+
+
+def test_a_shed_feeder_is_named_in_status_and_is_signalled_again_with_no_deal(monkeypatch):
+    shed = set[str]()
+    monkeypatch.setattr(Shedding, "shed", property(lambda _: frozenset(shed), lambda *_: None), raising=False)
+
+    async def visit(world: World) -> None:
+        async def is_named() -> bool:
+            return "its worker is overloaded" in (await world.operator.command("status")).stdout
+
+        await until_all_have_every_key(world)
+        since = len(world.history)
+        shed.add(world.feeder.feeder_id)
+        await until(is_named, 20)
+        await until(lambda: len(unsignalled(world)) == len(world.farms), 40)
+        await asyncio.sleep(200)
+        shed.clear()
+        await until(lambda: not unsignalled(world), 40)
+        assert not await is_named()
+        said = (event.message for _, event in world.history[since:] if isinstance(event, FarmSaid))
+        assert not any(isinstance(message, PadStock) for message in said)
 
     run(visit, round_s=3600)

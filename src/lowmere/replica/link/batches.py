@@ -14,6 +14,7 @@ from typing import NamedTuple, NoReturn
 from lowmere.core.protocol.codec import encode, reader
 from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
+from lowmere.replica.ownership.patience import Patience
 from lowmere.runtime.timers import sleep_to_multiple
 
 BATCH_BYTES = 64 * 2**10
@@ -27,10 +28,6 @@ LEAST_BEAT_S = 0.25
 SILENT_BEATS = 5  # after which a link to another replica is given up
 # Within a replica, a process that dies closes its links. So silence there most likely means a busy machine.
 LOCAL_SILENT_BEATS = 30
-# A link that keeps outliving silences is slow, and giving it up would move feeders and farms, and so slow it
-# further. One pause shows nothing. So it may be silent SLOW_MARGIN times as long as the shortest of its last
-# SLOW_SILENCES, while those are all within SLOW_BEATS.
-SLOW_MARGIN, SLOW_SILENCES, SLOW_BEATS, MOST_SILENT_BEATS = 4, 3, 120, 60
 _read_batch: Callable[[bytes], list[LinkMessage]] = reader(list[LinkMessage])
 
 
@@ -93,7 +90,7 @@ class Link:
         self._batch: list[LinkMessage] = []
         self._batch_bytes = self._unsent_bytes = self._silent_beats = 0
         self._beats = 0
-        self._silences: deque[tuple[int, int]] = deque(maxlen=SLOW_SILENCES)  # each one's end and length
+        self._patience = Patience()
         self._sealed: deque[bytes] = deque()
         self._writes: dict[bytes, tuple[int, Write]] = {}  # in the batch, by frame, with their places
         self._last_place: dict[int, int] = {}  # in the batch, of each session's last frame
@@ -188,8 +185,7 @@ class Link:
     ) -> NoReturn:
         while True:
             data = await self._wire.receive()
-            if SLOW_MARGIN * (missed := self._silent_beats - 1) > SILENT_BEATS:
-                self._silences.append((self._beats, missed))
+            self._patience.heard(self._beats, self._silent_beats - 1)
             self._silent_beats, later = 0, deque[LinkMessage]()
             for message in _read_batch(data):
                 (hear if is_urgent(message) or is_of_meter(message) else later.append)(message)
@@ -207,10 +203,8 @@ class Link:
                 if self._unsent_bytes <= CROWDED_BYTES:
                     self._has_room.set()
 
-    def _allowed_beats(self) -> int:
-        recent = [missed for ended, missed in self._silences if self._beats < ended + SLOW_BEATS]
-        slow = min(SLOW_MARGIN * min(recent), MOST_SILENT_BEATS) if len(recent) == SLOW_SILENCES else 0
-        return max(LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS, slow)
+    def _allowed_beats(self) -> float:
+        return self._patience.beats(self._beats, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
 
     async def _beat(self) -> None:
         """It counts its own beats and not the time, so a pause of this process ends no link."""

@@ -1,5 +1,6 @@
 """An owner's datagrams: its `FarmRoutes`, joined to the register, the clock and the links to the relays."""
 
+import logging
 from collections.abc import Callable, Iterable
 from typing import NoReturn
 
@@ -15,6 +16,8 @@ from lowmere.replica.owner.roster_sync import is_shut_out
 from lowmere.runtime.clock import Clock
 from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.credentials import Register
+
+log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 _REQUEST_BYTES = NAME_BYTES + 20  # on a link, roughly
@@ -37,6 +40,7 @@ class DatagramLink:
         self._own, self._read_register = own, register
         self.routes = FarmRoutes(feeder_id, fence)
         self.on_traffic: Callable[[str, list[Arrival] | Replies], None] | None = None  # for a simulation
+        self.is_shed = False
         self._register: Register | None = None
         self._names = FarmNames(feeder_id, fence, b"")
         self._relays: dict[str, Link] = {}  # by name
@@ -62,13 +66,21 @@ class DatagramLink:
         if self._relays.pop(relay, None):
             self.routes.lose(relay)
 
+    def shed(self, is_shed: bool) -> None:
+        """Have relays drop the feeder's datagrams, since the worker is overloaded; or serve it again."""
+        if is_shed != self.is_shed:
+            text = "feeder %s is shed: this worker is overloaded" if is_shed else "feeder %s is served again"
+            log.warning(text, self._feeder_id, extra={"feeder": self._feeder_id})
+            self.is_shed = is_shed
+            self.follow_register()
+
     def follow_register(self) -> None:
         """Serve only the keys that the register now admits, and tell the relays of any change."""
-        if (register := self._read_register()) is self._register:
+        if (register := None if self.is_shed else self._read_register()) is self._register:
             return
         self._register, sites = register, self._sites_by_name(register) if register else {}
         self.routes.register(sites)
-        if register and (names := b"".join(sites)) != self._names.names:
+        if (register or self.is_shed) and (names := b"".join(sites)) != self._names.names:
             self._names = FarmNames(self._feeder_id, self._fence, names)
             for link in self._relays.values():
                 link.send(self._names, len(names))

@@ -17,9 +17,6 @@ from lowmere.replica.ownership.placement import WorkerId
 
 PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS  # with no answer from the store; long enough to sit out an election
 PATIENCE_S_PER_FARM = 0.0005  # or this, since every farm of a feeder that is left must be dealt to again
-WRITE_S = 1.0  # for a change of owner to be stored
-SLOW_WRITE_S = 10.0  # for that or a heartbeat, once the usual waits have proved too short
-MOST_SLOW_BEATS = 2 * PATIENCE_BEATS  # A slow disk is quick now and then, which must not move feeders.
 # After a worker has come or gone, feeders stay put for this long, since each move costs a feeder a new deal.
 CALM_S_PER_FARM = 0.002
 RECOVERY_S = 60.0  # more, after one has gone: its relay's farms are still finding others
@@ -156,36 +153,3 @@ class LostWorkers:
         dead = {worker for worker, views in self._views.items() if view.missed.get(worker, 0) >= views}
         self._views = {worker: views + 1 for worker, views in self._views.items()}
         return replace(view, live=view.live - dead) if dead & view.live else view
-
-
-class StorePace:
-    """How long a worker waits for its store, judged by how long its heartbeats have taken."""
-
-    def __init__(self) -> None:
-        self._slow_beats = 0  # quick heartbeats that it takes to show that the store is no longer slow
-
-    @property
-    def is_slow(self) -> bool:
-        """Whether the store has lately answered, but late."""
-        return self._slow_beats > 0
-
-    @property
-    def write_s(self) -> float:
-        """The deadline for storing a change of owner."""
-        return SLOW_WRITE_S if self.is_slow else WRITE_S
-
-    def heartbeat_s(self, beat_s: float, has_quorum: bool) -> float:
-        """The deadline for a heartbeat: short, in case the store's leader dies with it, unless that fails."""
-        usual_s = _usual_wait_s(beat_s)
-        return usual_s if has_quorum and not self.is_slow else max(usual_s, SLOW_WRITE_S)
-
-    def answered(self, took_s: float, deadline_s: float, beat_s: float) -> None:
-        """Note a stored heartbeat. Time beyond its deadline was a pause of ours, and not the store's."""
-        if min(took_s, deadline_s) > _usual_wait_s(beat_s):
-            self._slow_beats = min(2 * self._slow_beats + 1, MOST_SLOW_BEATS)
-        else:
-            self._slow_beats = max(self._slow_beats - 1, 0)
-
-
-def _usual_wait_s(beat_s: float) -> float:
-    return max(2 * beat_s, 0.5)

@@ -34,16 +34,10 @@ from lowmere.replica.ownership.heartbeat import (
     forget_former_workers,
 )
 from lowmere.replica.ownership.placement import WorkerId
-from lowmere.replica.ownership.plan import (
-    Assign,
-    Holding,
-    Leave,
-    LostWorkers,
-    Planner,
-    StorePace,
-    store_patience_s,
-)
+from lowmere.replica.ownership.plan import Assign, Holding, Leave, LostWorkers, Planner, store_patience_s
 from lowmere.replica.ownership.reach import Stray
+from lowmere.replica.ownership.shedding import Shedding
+from lowmere.replica.ownership.store_pace import StorePace
 from lowmere.replica.signer.signing import read_credentials, with_newest_list
 from lowmere.replica.worker.clock_watch import ClockWatch
 from lowmere.replica.worker.meters import MeterServer
@@ -118,6 +112,8 @@ class Worker:
         self.relays = RelayLinks(
             self._claims(), connect, self._begin_session, self._take_notice, self._owner_of
         )
+        self._shedding = Shedding(clock.uptime_s)
+        self.relays.timing_ticks = self._shedding.timing
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -177,14 +173,15 @@ class Worker:
         try:
             deadline_s = self._pace.heartbeat_s(self._timings.beat_s, has_quorum=bool(self._view))
             news = self._resignations.standing, self._resignations.take_strays()
-            view = await self._heartbeats.beat(
-                deadline_s,
-                *news,
-                has_given_up=has_given_up,
-                is_slow=self._pace.is_slow,
-                gives_way=self._clock_judge.gives_way,
-                lacks_witness=self._witness_check.is_failing,
-            )
+            with self._pace.lag:
+                view = await self._heartbeats.beat(
+                    deadline_s,
+                    *news,
+                    has_given_up=has_given_up,
+                    is_slow=self._pace.is_slow,
+                    gives_way=self._clock_judge.gives_way,
+                    lacks_witness=self._witness_check.is_failing,
+                )
             self._witness_check.count_beat()
             self._pace.answered(_now_s() - asked_s, deadline_s, self._timings.beat_s)
             if view is None:
@@ -216,6 +213,7 @@ class Worker:
                 self._leave(list(self._ownerships))
         finally:
             self._has_missed_a_beat = self._view_turn < self._turns
+            self._shed()
             self._claim()
             self._meters.follow(self._view)
             self._news.set()
@@ -299,6 +297,12 @@ class Worker:
             owner.round_delays = delays.get(owner.feeder_id, owner.round_delays)
             if machine := owner.machine:
                 machine.are_redials_paced = redial_s > 0
+
+    def _shed(self) -> None:
+        sizes = self._view.sizes if self._view else {}
+        if self._shedding.review(lambda: {each: sizes.get(each, 0) for each in self._ownerships}):
+            for owner in self.owners():
+                owner.datagrams.shed(owner.feeder_id in self._shedding.shed)
 
     def _take_changes(self, feeder_ids: Collection[str] | None) -> None:
         self._meters.notice(feeder_ids)

@@ -102,6 +102,7 @@ class RelayLinks:
         """`begin` is given each new session with a farm's first message, or None for a meter."""
         self.bad_peers = RateLimitedLog()
         self.on_owner: Callable[[], object] = bool  # called before an owner gets datagrams, for a simulation
+        self.timing_ticks: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
         self._claims, self._registered = claims, wire.Registered(b"")
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
@@ -200,7 +201,8 @@ class RelayLinks:
             case wire.ForOwner():
                 self._take_sums(relay, message)
             case Arrivals() if not self._is_outdated(message):
-                self._take_arrivals(relay, message)
+                with self.timing_ticks():
+                    self._take_arrivals(relay, message)
             case OffersDatagrams():
                 relay.offers_datagrams = True
                 self._link_datagrams(relay, self._claims.fences)

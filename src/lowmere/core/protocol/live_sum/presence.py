@@ -29,7 +29,7 @@ class Presence:
         self._reported: dict[str, int] = {}  # the tick of each farm's newest report
         self._lagging: set[str] = set()  # in this tick
         self._many = float(FEWEST_LAGGING)
-        self._congested_tick = -math.inf
+        self._congested_since = self._congested_tick = -math.inf  # its first tick, and its last evidence
 
     @property
     def is_congested(self) -> bool:
@@ -90,6 +90,7 @@ class Presence:
 
     def note_congestion(self) -> None:
         """Note that many farms lag."""
+        self._congested_since = self._congested_since if self.is_congested else self.tick
         self._congested_tick = self.tick
 
     def give_up_departed(self) -> None:
@@ -117,5 +118,8 @@ class Presence:
     def is_there(self, seat: Seat) -> bool:
         """Whether a keeper is reporting, and has not restarted."""
         ticks, heard = 2 if self.tick <= self._patient_until_tick else 1, self._heard.get(seat.card.site_id)
-        ticks = PATIENT_TICKS if self.is_congested else ticks
-        return heard is not None and heard >= self.tick - ticks and not self.has_restarted(seat)
+        if heard is None or self.has_restarted(seat):
+            return False
+        if self.is_congested:  # It may have begun with a long silence, in which no farm could be heard.
+            return max(heard, self._congested_since) >= self.tick - PATIENT_TICKS
+        return heard >= self.tick - ticks

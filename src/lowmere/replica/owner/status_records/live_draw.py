@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from lowmere.alarms import Alarm
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.means import KEPT_INTERVALS
@@ -32,6 +32,9 @@ log = logging.getLogger(__name__)
 
 EVERY_S = 1.0  # between looks for what is new
 LONGEST_S = TICK_S + 2 * EVERY_S  # between records, if no signal is sent
+_SHED = Alarm(
+    AlarmKind.FEEDER_SHED, "its worker is overloaded, and has dropped its ticks to keep other feeders'"
+)
 
 
 async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterable[Owner]]) -> None:
@@ -121,6 +124,7 @@ class DrawRecorder:
             return
         now_s, recording, inputs = self._clock.now_s(), self._recordings[owner], _inputs_of(owner)
         alarms = recording.alarms if self._clock.uptime_s() < recording.since_s + RELEARN_S else ()
+        alarms = tuple(each for each in alarms if each != _SHED) + (_SHED,) * owner.datagrams.is_shed
         record = DrawRecord(
             owner.fence, machine.round, time.time(), now_s, owner.live_loop.handover(now_s), alarms
         )
