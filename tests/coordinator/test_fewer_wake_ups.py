@@ -5,8 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, Coalescer
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.relay.messages import Asking
+from lowmere.replica.link.batches import Link, Wire
+from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, PACE_S, Coalescer
+from lowmere.replica.link.messages import Admit, ForRelay, Forward, LinkMessage
 from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.layout import FeederKeys
 from tests.coordinator.pipes import settle
@@ -54,3 +59,28 @@ async def test_a_fence_is_never_confirmed_by_a_read_that_began_before_the_questi
     with pytest.raises(Fenced):
         await reader.confirm("a", fence, 1.0)
     await earlier
+
+
+@in_virtual_time
+async def test_a_paced_link_sends_ticks_messages_together_and_holds_back_no_other():
+    batches = []
+
+    async def send(data: bytes) -> None:
+        batches.append(len(decode(data, list[LinkMessage])))
+
+    link = Link(Wire(send, asyncio.Event().wait), beat_s=60)
+    link.pace_s, running = PACE_S, asyncio.create_task(link.run(print))
+    await sleep_to_multiple(PACE_S)
+    batches.clear()
+    for feeder_id in "abc":
+        link.send(ForRelay(feeder_id, 1, Asking(7)))
+        await asyncio.sleep(PACE_S / 4)
+    assert not batches
+    await asyncio.sleep(PACE_S / 2)
+    link.send(Forward(1, b"ping"), can_wait=True)
+    await asyncio.sleep(2 * PACE_S)
+    assert batches == [3]
+    link.send(Admit(1))
+    await asyncio.sleep(0.001)
+    assert batches == [3, 2]
+    running.cancel()

@@ -11,7 +11,9 @@ from typing import NoReturn
 
 PAUSE_S_PER_PEER = 10e-6
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.001, 0.02
-LONGEST_HOLD_S = 0.05  # of datagrams that have been read, while the event loop goes on
+# With so many farms, a relay's datagrams and a worker's replies wait for the next multiple of these periods.
+# A link's batch costs as much as ten farms' reports, and a tick's signal comes about 0.2 s later.
+MANY_FARMS, HOLD_S, PACE_S = 2000, 0.05, 0.1
 QUIET_TURNS = 4  # of the event loop, in which the last message has been passed on
 
 
@@ -25,8 +27,8 @@ class Coalescer:
         self.note_message = self._has_heard.set
 
     def hold_s(self) -> float:
-        """How long a batch of datagrams may wait for more: the part of a pause for which no loop may stop."""
-        return min(max(PAUSE_S_PER_PEER * self.peers() - LONGEST_PAUSE_S, 0.0), LONGEST_HOLD_S)
+        """How long a batch of datagrams may wait for more."""
+        return HOLD_S * (self.peers() >= MANY_FARMS)
 
     async def run(self) -> NoReturn:
         """Pause after each burst of messages, until cancelled. A loop that is busy never pauses."""

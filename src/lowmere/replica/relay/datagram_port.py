@@ -23,6 +23,7 @@ from lowmere.replica.link.coalescing import Coalescer
 from lowmere.replica.link.gateway import PeerSocket, frame
 from lowmere.runtime import udp
 from lowmere.runtime.pki.authority import load_key
+from lowmere.runtime.timers import until_multiple_s
 
 log = logging.getLogger(__name__)
 
@@ -78,7 +79,7 @@ class DatagramPort:
             _send(sender, taken)
         elif taken and taken[0] in self._owners:
             if not self._waiting:
-                asyncio.get_running_loop().call_later(self.coalescer.hold_s(), self.flush)
+                asyncio.get_running_loop().call_later(until_multiple_s(self.coalescer.hold_s()), self.flush)
             self.coalescer.note_message()
             self._waiting.setdefault(taken[0], []).append(taken[1])
 

@@ -197,6 +197,7 @@ class Worker:
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
+            self.relays.pace([view.sizes.get(feeder_id, 0) for feeder_id in self._ownerships])
             self._inform(self.owners(), view)
             verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)

@@ -6,7 +6,7 @@ import itertools
 import logging
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
@@ -17,6 +17,7 @@ from lowmere.core.protocol.relay.messages import ToRelay
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link import messages as wire
 from lowmere.replica.link.batches import MAX_BATCH_BYTES, Link, Wire
+from lowmere.replica.link.coalescing import MANY_FARMS, PACE_S
 from lowmere.replica.link.gateway import WORKERS_PATH, RateLimitedLog
 from lowmere.replica.link.peer import ShareHolder
 from lowmere.replica.owner.feeder_owner import Owner
@@ -136,6 +137,12 @@ class RelayLinks:
             for number, session in list(relay.sessions.items()) if has_left_any else ():
                 if self._is_outdated(session):
                     relay.sessions.pop(number).end()
+
+    def pace(self, sizes: Collection[int]) -> None:
+        """Have ticks' messages wait for each other, if feeders of these sizes can share batches."""
+        pace_s = PACE_S * (sum(sizes) - max(sizes, default=0) >= MANY_FARMS)
+        for relay in self._relays:
+            relay.link.pace_s = pace_s
 
     def lost_by_relay(self) -> list[tuple[str, frozenset[WorkerId]]]:
         """For each linked relay: its replica, and the workers that it has lost."""
