@@ -9,7 +9,7 @@ from lowmere import research
 from lowmere.research import ScenarioPlanner
 
 SHIPPED = ScenarioPlanner()
-PLAIN = ScenarioPlanner(leftover=False, calendar=False, recency=0.0, spread=1.0)
+PLAIN = ScenarioPlanner(leftover=False, calendar=False, recency=0.0, spread=1.0, forecaster=False)
 # Each row's rule and model, and the part of the farms that have each fault throughout.
 ROWS: dict[str, tuple[str, ScenarioPlanner, dict[str, float]]] = {
     "the past week as it was": ("frozen", PLAIN, {}),

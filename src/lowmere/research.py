@@ -30,15 +30,17 @@ from lowmere.lab.report import sizes
 from lowmere.lab.report.result import Result, Totals
 from lowmere.lab.report.sizes_output import MOST_OF_A_YEAR_DAYS, coverage, write_sizes
 from lowmere.lab.report.with_meters import with_meters
+from lowmere.lab.study.checked_parts import parameter_names
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.learning.interface import Model, Situation
 from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.rules import Rule, rule_named, rule_names
 from lowmere.learning.strategies.strategy import Strategy
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.update import MOST_PARAMETERS, PARAMETERS
 from lowmere.runtime.files import writing
 
 __all__ = [
+    "MOST_PARAMETERS",
     "PARAMETERS",
     "Fleet",
     "Model",
@@ -112,7 +114,7 @@ def make_rule(base: str | Rule = "default", **parts: Any) -> Rule:
     if unknown := parts.keys() - known:
         raise UserError(f"a rule has no part called {min(unknown)!r}; its parts are {', '.join(known)}")
     for name, part in parts.items():
-        kind: Any = {"strategy": Strategy, "penalty": Real}.get(name, Callable)
+        kind: Any = {"strategy": Strategy, "forecaster": Strategy, "penalty": Real}.get(name, Callable)
         is_optional = (Rule._field_defaults | Strategy._field_defaults).get(name, ...) is None
         if not (isinstance(part, kind) or (is_optional and part is None)):
             raise UserError(f"{name} is {part!r}; expected a {kind.__name__}")
@@ -308,4 +310,5 @@ def _model(model: Model | None) -> Model | None:
     is_whole = all(hasattr(model, name) for name in ("train", "plan", "pace", "claim"))
     if model is not None and (isinstance(model, type) or not is_whole):
         raise UserError(f"the model is {model!r}; expected an instance that has train, plan, pace and claim")
+    parameter_names(model)
     return model

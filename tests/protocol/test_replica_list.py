@@ -39,10 +39,10 @@ A, B, THIEF = credentials(SIGNING, "abc")
 NEW = credentials(SIGNING, "abd", 2)[-1]
 
 
-def signed_world() -> World:
+def signed_world(firm_cap_kw=1500) -> World:
     """Round 1 is published, and the thief is one of its two signers. It has room for a fallback allowance."""
     world = World(import_kw=100, export_kw=0)
-    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000, firm_cap_kw=1500))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000, firm_cap_kw=firm_cap_kw))
     for site_id, identity in world.identities.items():
         world.identities[site_id] = dataclasses.replace(identity, replica_list=A.replica_list)
         world.farms[site_id] = world.boot(site_id)
@@ -87,7 +87,7 @@ def test_a_revoked_key_signs_neither_outcomes_nor_signals():
 
 @pytest.mark.parametrize(("members", "keeps_award"), [("abcd", True), ("abd", False)])
 def test_a_new_list_lengthens_no_command_and_one_that_revokes_ends_the_awards_release(members, keeps_award):
-    world = signed_world()
+    world = signed_world(firm_cap_kw=1200)  # The allowance is then under the award, whatever the sum's noise.
     battery, signal_s, kw = world.farms[ONE].battery, world.moment.uptime_s, 0.0
     battery.signal.synchronised(Pong(signal_s, 1, 0.0))
     world.tell(ONE, sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, 0, True), THIEF.key))
@@ -98,6 +98,7 @@ def test_a_new_list_lengthens_no_command_and_one_that_revokes_ends_the_awards_re
         command = battery.turn(Clocks(signal_s + second, signal_s + second), sample)
         kw = command.setpoint_kw
     assert command.ends_s == signal_s + COMMAND_LIFE_S
+    assert 20 < command.bounds.allowance_kw < command.bounds.award_kw - 5
     assert (kw > max(command.bounds.allowance_kw - 20, 0)) == keeps_award
 
 

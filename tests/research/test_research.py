@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere import research
+from lowmere.learning.update import LocalUpdate
 
 EXAMPLES = Path(__file__).parents[2] / "examples/research"
 FLEET = research.generate_fleet(sites=16, days=8)
@@ -53,6 +54,37 @@ def test_an_error_in_a_model_reaches_the_caller_from_another_process():
 
     with pytest.raises(RuntimeError, match="ZeroDivisionError: in my model"):
         research.study(FLEET, model=Broken(), rounds=1, processes=2)
+
+
+@pytest.mark.parametrize("count", [2, 48, research.MOST_PARAMETERS])
+def test_a_model_learns_any_number_of_parameters_up_to_the_limit(count):
+    step, seen = np.linspace(-0.1, 0.1, count), []
+
+    class Sized(research.ScenarioPlanner):
+        parameter_names = tuple(f"w{number}" for number in range(count))
+
+        def plan(self, parameters, situation, inputs, steps):
+            seen.append(parameters)
+            return super().plan(np.zeros(6), situation, inputs, steps)
+
+        def pace(self, parameters):
+            return 1.0
+
+        def train(self, parameters, yesterday, rng):
+            return LocalUpdate(step.astype("<f4").tobytes(), 0.0, 0.0, b"")
+
+    result = research.study(FLEET, "fedavg", model=Sized(), rounds=2, processes=1)
+    first, second = result.parameters[list(Sized.parameter_names)].to_numpy()
+    trained = (result.farms.battery_kwh > 0).mean()  # The others send a step of zeros.
+    assert np.allclose([first, second], [trained * step, 2 * trained * step], atol=1e-6)
+    assert (seen[-1] == second).all() and list(result.forecaster["round"]) == [1, 2]
+
+
+@pytest.mark.parametrize("names", [(), ("a", "a"), [*map(str, range(research.MOST_PARAMETERS + 1))], 48])
+def test_a_model_with_too_many_parameters_or_unusable_names_is_refused(names):
+    model = type("Named", (research.ScenarioPlanner,), {"parameter_names": names})()
+    with pytest.raises(research.UserError, match="`parameter_names`"):
+        research.study(FLEET, model=model)
 
 
 def returning(method, change):

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.billing import DemandCharge, DemandTariff
+from lowmere.core.grid.holidays import date_of
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import prices
 from lowmere.core.grid.time import local_time
@@ -104,6 +105,10 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
             await asyncio.to_thread(coop.ask, "farms", "change", "farm-0", "--tariff-id", "main")
             await until(lambda: bought(night) == 0.25)
 
+            (coop.folder / "holidays.csv").write_text(f"date\n{(holiday := date_of(now // DAY + 1))}\n")
+            await asyncio.to_thread(coop.ask, "holidays", "set", "holidays.csv")
+            await until(lambda: all(inputs(farm).holidays == (now // DAY + 1,) for farm in farms))
+
         (coop.folder / "one.csv").write_text(f"time,import_price,export_price\n{time_of(now + 4)},0.5,0")
         coop.ask("tariff", "load", "one.csv", "--tariff-id", "market")
         assert [each["import_price"] for each in coop.ask("tariff", "show", "market")].count(0.5) == 1
@@ -118,6 +123,7 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
         coop.ask("restore", "tariffs.backup", "--yes", "--force")
         assert [coop.ask("tariff", "show", each) for each in TARIFF_IDS] == shown
         review = json.loads(coop.request("GET", "/api/v1/replicas/confirmation", coop.token, replica=1)[1])
+        assert review["holidays"] == coop.ask("holidays", "show") == [holiday.isoformat()]
         assert review["tariff_terms"]["night"]["timezone"] == "Asia/Kolkata"
         # `unload` stored the past prices of the tariff called market.
         assert {run["tariff_id"] for run in review["tariff"]} == {"main", "market", "market:entsoe/BE"}

@@ -23,6 +23,7 @@ from lowmere.cli.farm import farm
 from lowmere.cli.farms import farms
 from lowmere.cli.feeders import feeders, meters
 from lowmere.cli.fleet import fleet
+from lowmere.cli.holidays import holidays
 from lowmere.cli.init import init
 from lowmere.cli.meter import meter
 from lowmere.cli.operators import changes, operators, tokens
@@ -100,7 +101,7 @@ PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
         operators,
         tokens,
     ],
-    "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
+    "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, holidays, caps],
     "Show the network operator": [proof, check_proof],
     "Back up and repair": [backup, restore, recover, confirm_clock, skip_rounds],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],

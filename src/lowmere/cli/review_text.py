@@ -20,6 +20,7 @@ def review_lines(review: dict[str, Any]) -> Iterator[str]:
     yield from [f"tariff: {_fields(run)}" for run in review["tariff"]] or ["no loaded prices"]
     for tariff_id, terms in review["tariff_terms"].items():
         yield f"terms of tariff {_value(tariff_id)}: {_fields(terms)}"
+    yield f"holidays={_value(review.get('holidays', []))}"
     yield f"logins_to_remove={_value(review['logins_to_remove'])}"
     yield f"digest: {review['digest']}"
 

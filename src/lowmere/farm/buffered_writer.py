@@ -37,7 +37,7 @@ from lowmere.farm.held_back import HeldInterval
 from lowmere.farm.measured import ENOUGH_S, IntervalRecord
 from lowmere.farm.pending import Pending, PendingFile
 from lowmere.farm.repricing import GuessedSaving
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.update import FORECASTER_WEIGHTS, PARAMETERS, forecaster_steps
 from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
@@ -242,6 +242,8 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
     if isinstance(message, Update):
         fields |= _plain(fields.pop("contribution"))
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
+        (step,) = forecaster_steps([message.contribution]).round(3).tolist()
+        fields["forecaster_step"] = dict(zip(FORECASTER_WEIGHTS, step, strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
         fields["gap_end"] = message.contribution.gap_end or 0

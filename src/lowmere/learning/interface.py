@@ -1,6 +1,6 @@
 """The interface of a model, and what a farm gives it to plan and to train with."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -9,7 +9,7 @@ from lowmere.core.control.planner import Plan, PlanInputs
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.history import Week
 from lowmere.core.grid.site import Site
-from lowmere.learning.update import LocalUpdate
+from lowmere.learning.update import PARAMETERS, LocalUpdate
 
 
 class Situation(NamedTuple):
@@ -23,6 +23,8 @@ class Situation(NamedTuple):
     timezone: str = "UTC"
     leftover_value: Floats | None = None  # by cell, the money per kWh that is left at the plan's end
     irradiance: Floats | None = None  # W/m², of those days and the coming one; NaN where it is not known
+    holidays: Floats | None = None  # likewise, 1 on a public holiday and else 0
+    correction_kw: Floats | None = None  # what the forecaster adds to each scenario's demand
 
 
 class Yesterday(NamedTuple):
@@ -42,6 +44,9 @@ class Yesterday(NamedTuple):
 
 class Model(Protocol):
     """A farm's planner and its training. Whatever it returns, the battery stays within its envelope."""
+
+    # One for each parameter, up to MOST_PARAMETERS. Each parameter lies in [-1, 1], and starts at 0.
+    parameter_names: Sequence[str] = PARAMETERS
 
     def plan(self, parameters: Floats, situation: Situation, inputs: PlanInputs, steps: int) -> Plan:
         """The coming day's plan, with values for its first `steps` intervals."""

@@ -11,6 +11,7 @@ from lowmere.learning.strategies.fedavg import FEDAVG
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
 from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.strategies.trimmed_mean import trimmed_mean_step
 from lowmere.learning.strategies.vote import VOTE
 
 ENTRY_POINT_GROUP = "lowmere.rules"
@@ -38,21 +39,28 @@ class Rule(NamedTuple):
     # With None, plans go by the prices at which past sales cleared.
     price: Callable[[Floats, Floats], Floats] | None = None
     penalty: float = 1.0  # the part of that price, from 0 to 1, that farms put on violation when they train
+    # Its `weights` and `aggregate` merge the shared forecaster. With None, farms plan without one.
+    forecaster: Strategy | None = None
 
 
-_DEFAULT = Rule(VOTE, highest_that_fits, dual_ascent)
-_EQUAL_WEIGHTS = _DEFAULT._replace(strategy=VOTE._replace(gains=None))
-_PENALTY = _DEFAULT._replace(strategy=PENALTY)
+_TRIMMED = PENALTY._replace(aggregate=trimmed_mean_step)
+_DEFAULT = Rule(VOTE, highest_that_fits, dual_ascent, forecaster=_TRIMMED)
+_EQUAL_WEIGHTS = _DEFAULT._replace(
+    strategy=VOTE._replace(gains=None), forecaster=_TRIMMED._replace(weights=FEDAVG.weights)
+)
+_PENALTY = _DEFAULT._replace(strategy=PENALTY, forecaster=PENALTY)
 _BUILT_IN = {
     "frozen": Rule(FROZEN, highest_that_fits),
     "default": _DEFAULT,
     # The default with one ingredient changed, to show what that ingredient adds.
     "no-penalty": _DEFAULT._replace(penalty=0.0),
     "no-price": _DEFAULT._replace(price=None),
-    "price-only": _DEFAULT._replace(strategy=FROZEN),
+    "price-only": _DEFAULT._replace(strategy=FROZEN, forecaster=None),
+    "no-forecaster": _DEFAULT._replace(forecaster=None),
+    "local-forecaster": _DEFAULT._replace(forecaster=FROZEN),
     "equal-weights": _EQUAL_WEIGHTS,
     "default-equal": _EQUAL_WEIGHTS,
-    "fedavg": _DEFAULT._replace(strategy=FEDAVG),
+    "fedavg": _DEFAULT._replace(strategy=FEDAVG, forecaster=FEDAVG),
     "penalty": _PENALTY,
     "default-mean": _PENALTY,
     "fedadam": _DEFAULT._replace(strategy=FEDADAM),

@@ -17,6 +17,7 @@ from lowmere.operator.caps import Caps
 from lowmere.operator.connection import Connection, NoQuorum, feeder_path, segment
 from lowmere.operator.farms import Farms
 from lowmere.operator.feeders import Feeders
+from lowmere.operator.holidays import Holidays
 from lowmere.operator.logins import Logins, bound_tokens
 from lowmere.operator.meters import Meters
 from lowmere.operator.replicas import ReplicaSet, skip_rounds
@@ -44,6 +45,7 @@ class Client:
         self._api = api = Connection(Path(config), tell)
         self.caps, self.farms, self.feeders, self.meters = Caps(api), Farms(api), Feeders(api), Meters(api)
         self.operators, self.replicas, self.tariff = Logins(api), ReplicaSet(api), Tariffs(api)
+        self.holidays = Holidays(api)
 
     def apply(
         self,

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import date
 from typing import ClassVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.core.grid.holidays import date_of
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY
 from lowmere.core.protocol.caps import TemporaryCap
@@ -91,6 +93,20 @@ async def put_tariff(
         await client.txn((), puts[start : start + _DAYS_PER_WRITE], deadline_s=_WRITE_DEADLINE_S)
 
 
+def put_holidays(days: Iterable[int]) -> Put:
+    """The write that replaces the public holidays."""
+    return Put(layout.HOLIDAYS, encode(sorted(days)))
+
+
+async def read_holidays(client: Client) -> list[date]:
+    """The public holidays, in order."""
+    return [date_of(day) for day in _holidays_in(*await client.read(Get(layout.HOLIDAYS)))]
+
+
+def _holidays_in(items: list[Item]) -> tuple[int, ...]:
+    return value_of(items, tuple[int, ...], ())
+
+
 async def put_caps(client: Client, feeder_id: str, caps: Sequence[TemporaryCap]) -> None:
     """Replaces a feeder's temporary caps."""
     put = Put(layout.FeederKeys(feeder_id).caps, encode(tuple(caps)))
@@ -142,16 +158,19 @@ def _round_days(interval: int) -> range:
 
 def _book_reads(days: range) -> list[Get]:
     prices = Get(layout.tariff(days.start), layout.tariff(days.stop))
-    return [Get(layout.SETTINGS), prices, under(layout.TARIFF_TERMS), under(layout.CURRENCIES)]
+    tariffs = prices, under(layout.TARIFF_TERMS), under(layout.CURRENCIES)
+    return [Get(layout.SETTINGS), *tariffs, Get(layout.HOLIDAYS)]
 
 
-def _book_in(settings: list[Item], days: list[Item], terms: list[Item], currencies: list[Item]) -> PriceBook:
+def _book_in(
+    settings: list[Item], days: list[Item], terms: list[Item], currencies: list[Item], holidays: list[Item]
+) -> PriceBook:
     ours = value_of(settings, Settings, Settings(0))
     blocks = [decode(day.value, Prices) for day in days]
     theirs = {
         each.key.removeprefix(layout.CURRENCIES): each.value.decode(errors="replace") for each in currencies
     }
-    return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency, theirs)
+    return PriceBook(blocks, terms_in(terms), ours.timezone, ours.currency, theirs, _holidays_in(holidays))
 
 
 async def exchange_replica_list(

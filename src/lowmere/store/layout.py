@@ -11,6 +11,7 @@ caps/F                its temporary caps
 tariff/DAY            Prices of the main tariff
 tariff/DAY/ID         those of another tariff, or of a market
 tariff-terms/ID       TariffTerms: its repeating rates, and any market that it follows
+holidays              the public holidays, as days since 1970
 currencies/MARKET     the code of the currency that its stored prices are in
 fetch-errors/MARKET   why its prices could not be fetched; for show, and can be lost
 orders/F              Overrides: what the operator has told its owner to do
@@ -113,6 +114,7 @@ VERSIONS = ROOT + "versions/"
 SEGMENTS = ROOT + "segments/"
 TARIFF = ROOT + "tariff/"
 TARIFF_TERMS = ROOT + "tariff-terms/"
+HOLIDAYS = ROOT + "holidays"
 CURRENCIES = ROOT + "currencies/"
 FETCH_ERRORS = ROOT + "fetch-errors/"
 CAPS = ROOT + "caps/"

@@ -21,6 +21,8 @@ from lowmere.core.grid.time import INTERVAL_S, time_at
 KIND_SPAN = 16  # intervals each way, over which two days' levels are compared
 KIND_GAP = 0.5  # of the farm's mean demand: days whose levels are closer than about this are of one kind
 KIND_DOUBT = 0.02  # the least likeness of two days, so that one odd day is not a kind of its own
+RECENCY = 0.6  # how far the scenarios move towards yesterday, at neutral parameters
+DEMAND_FADE = 0.75  # what is left of a surprise in demand after an interval, likewise
 RECENT_SPAN = 7  # intervals each way, over which yesterday is smoothed
 DIM = 0.05  # of the brightest noon: the ratio of two dawn readings says nothing about the sky
 
@@ -54,7 +56,7 @@ def of_coming_kind(demand_kw):  # type: ignore[no-untyped-def]
     """
     level = np.empty((WEEK_DAYS, DAY))
     for day in range(WEEK_DAYS):
-        for column, kw in enumerate(_smoothed(demand_kw[day], KIND_SPAN)):
+        for column, kw in enumerate(smoothed(demand_kw[day], KIND_SPAN)):
             level[day, column] = kw
     level /= KIND_GAP * demand_kw.mean() + 1e-9
     kind_kw, total = np.zeros((WEEK_DAYS, DAY)), np.zeros((WEEK_DAYS, DAY))
@@ -70,7 +72,7 @@ def of_coming_kind(demand_kw):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True)
-def _smoothed(values, span):  # type: ignore[no-untyped-def]
+def smoothed(values, span):  # type: ignore[no-untyped-def]
     """The mean of the values within `span` of each."""
     sums, means = np.zeros(DAY + 1), np.empty(DAY)
     for column in range(DAY):
@@ -88,7 +90,7 @@ def reshaped(demand_kw, recency, spread, scale):  # type: ignore[no-untyped-def]
     for day in range(WEEK_DAYS):
         for column in range(DAY):
             usual_kw[column] += demand_kw[day, column] / WEEK_DAYS
-    centre_kw = usual_kw + recency * _smoothed(demand_kw[-1] - usual_kw, RECENT_SPAN)
+    centre_kw = usual_kw + recency * smoothed(demand_kw[-1] - usual_kw, RECENT_SPAN)
     for day in range(WEEK_DAYS):
         for column in range(DAY):
             apart_kw = spread * (demand_kw[day, column] - usual_kw[column])

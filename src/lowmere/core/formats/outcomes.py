@@ -49,7 +49,7 @@ class _Outcome(Struct, frozen=True, array_like=True):
 def converted_policy(body: bytes | Raw) -> Policy:
     """The same parameters and digest. Like version 0, it leaves the allowance to each outcome's limits."""
     parameters = msgspec.msgpack.decode(body, type=_Policy).parameters
-    return Policy(parameters, STARTING_POLICY.allowance, format_1=b"\x01" + bytes(body))
+    return Policy(parameters, STARTING_POLICY.allowance, tail=b"\x01" + bytes(body))
 
 
 @converts(Outcome, 1)

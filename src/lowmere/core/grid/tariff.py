@@ -97,6 +97,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
     demand: DemandTariff | msgspec.UnsetType = msgspec.UNSET  # the tariff's demand charges
     charge_limits: tuple[ChargeLimit, ...] | msgspec.UnsetType = msgspec.UNSET  # A farm gets its own.
     parents: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET  # of `branches` inside others
+    holidays: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET  # those near `now`: see holidays.py
 
     @property
     def export_limit_kw(self) -> float:

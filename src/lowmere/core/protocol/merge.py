@@ -13,7 +13,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.limits.check import CheckResult, after_gap, check_round
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
-from lowmere.core.limits.gaps import Gaps
+from lowmere.core.limits.gaps import BLOCKS, NO_GAPS, Gaps, by_slot
 from lowmere.core.limits.peaks import ALL_DAY, Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import dump_state, load_state
@@ -22,10 +22,11 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.savings import DaysSaving, known_saving, summed_saving
 from lowmere.core.secagg.noise import NOISE_MEAN
+from lowmere.learning.feeder_days import feeder_days
 from lowmere.learning.price import FADE, MOST, overload
 from lowmere.learning.rules import Rule, rule_named
-from lowmere.learning.strategies.strategy import aggregated
-from lowmere.learning.update import LocalUpdate
+from lowmere.learning.strategies.strategy import aggregated, aggregated_forecaster
+from lowmere.learning.update import PARAMETERS, LocalUpdate
 
 
 class Proposal(msgspec.Struct, frozen=True):
@@ -52,11 +53,17 @@ class CheckedMerge:
     """A rule and the cap check, joined into policies. No rule can get an allowance past the check."""
 
     def __init__(
-        self, feeder: Feeder, rule: str | Rule = "default", noise_kw: float = 100.0, check: bool = True
+        self,
+        feeder: Feeder,
+        rule: str | Rule = "default",
+        noise_kw: float = 100.0,
+        check: bool = True,
+        parameter_count: int = len(PARAMETERS),
     ) -> None:
         """`check=False` is for studies only: it shows what a rule would do with nothing to refuse it."""
         self._feeder, self._noise_kw, self._is_checked = feeder, noise_kw, check
         self._rule = rule_named(rule) if isinstance(rule, str) else rule
+        self.parameter_count = parameter_count  # of the farms' model
 
     def propose(
         self,
@@ -69,9 +76,18 @@ class CheckedMerge:
         """The candidate for a round. An `earlier` policy's parameters are offered in place of the merged."""
         in_order = [updates[site_id] for site_id in sorted(updates)]
         known = load_state(state)
-        parameters, weights, kept = aggregated(
-            self._rule.strategy, active.parameters, in_order, known.rule_state
-        )
+        before, rule = pack(active.model_parameters(self.parameter_count)), self._rule
+        parameters, weights, kept = aggregated(rule.strategy, before, in_order, known.rule_state)
+        shared = b""
+        if earlier:
+            parameters, shared = (
+                pack(earlier.model_parameters(self.parameter_count)),
+                earlier.extension.weights,
+            )
+        elif rule.forecaster:
+            shared = aggregated_forecaster(
+                rule.forecaster, active.extension.weights, in_order, self._penalty()
+            )
         declared = {
             site_id: Declaration(
                 each.peaks, each.highest_kw, each.has_sun, each.gap_end or 0, each.sun_hours or ALL_DAY
@@ -80,7 +96,7 @@ class CheckedMerge:
         }
         points = np.outer([OPEN, 0.0, CLOSED], np.ones(DAY))
         offered = np.clip(points if earlier else self._rule.propose(points), CLOSED, OPEN)
-        candidate = Policy(earlier.parameters if earlier else parameters, pack(offered.max(0)))
+        candidate = Policy.of(unpack(parameters), pack(offered.max(0)), shared)
         known = replace(known, rule_state={} if earlier else kept).declaring(
             self._feeder, declared, outlook.now
         )
@@ -114,8 +130,10 @@ class CheckedMerge:
             saving = summed_saving(summed_kw, checked, outlook, noise_kw)
         known = replace(known, learned_price=price, saving=encode(saving) if saving else b"")
         known = replace(known, disproved=tuple(sorted(disproved)))
-        limit = replace(limit, learned_price=price, penalty=min(max(float(self._rule.penalty), 0.0), 1.0))
+        limit = replace(limit, learned_price=price, penalty=self._penalty())
         state, safe = dump_state(known), unpack(limit.fallback_allowance)
+        if summed_kw is not None and result.summed_kw and candidate.extension.weights:
+            candidate = self._with_feeder_days(candidate, active, outlook.now, checked, summed_kw, gaps or {})
         if not self._is_checked:
             wide_open, caps = STARTING_POLICY.allowance, (limit.nominal_cap_kw, limit.firm_cap_kw)
             limit = SafetyLimits(outlook.now, *caps, limit.share_scale, wide_open, headroom=wide_open)
@@ -140,6 +158,31 @@ class CheckedMerge:
         """The proposal, allowing for any limits that farms may hold from outcomes that the store has lost."""
         state = after_gap(self._feeder, load_state(proposal.state), outlook.now)
         return replace(proposal, state=dump_state(state))
+
+    def _penalty(self) -> float:
+        return min(max(float(self._rule.penalty), 0.0), 1.0)
+
+    def _with_feeder_days(
+        self,
+        candidate: Policy,
+        active: Policy,
+        now: int,
+        checked: Sequence[str],
+        summed_kw: Floats,
+        gaps: Mapping[str, Gaps],
+    ) -> Policy:
+        """The candidate with the feeder's last week, as the day's first version had it.
+
+        With a new one every hour, farms could average the sum's noise away, or see who had left it (P5).
+        """
+        days, inside = active.extension.feeder_days, set(checked)
+        if not days or active.extension.feeder_day != now // DAY:
+            sites = [site for site in self._feeder.installed_sites if site.site_id in inside]
+            withheld = by_slot(gaps.get(site.site_id, NO_GAPS).withheld for site in sites)
+            has_reading = (withheld < 255).reshape(len(sites), BLOCKS, -1).any(2)
+            shares_kw = (np.array([site.share_kw for site in sites])[:, None] * has_reading).sum(0)
+            days = feeder_days(LAYOUT.unpack(np.atleast_2d(summed_kw).sum(0))["days_kw"], shares_kw, now)
+        return candidate.extended(replace(candidate.extension, feeder_days=days, feeder_day=now // DAY))
 
     def _next_price(
         self,

@@ -54,8 +54,8 @@ class Outcome(Struct, frozen=True, array_like=True):
 def policy_sha256(policy: Policy) -> str:
     """The policy's digest, in hex. One that was published in format 1 keeps the digest that it had."""
     with contextlib.suppress(Malformed):
-        if policy.format_1 and decode(policy.format_1, Policy) == policy:
-            return hashlib.sha256(policy.format_1).hexdigest()
+        if policy.tail and decode(policy.tail, Policy) == policy:
+            return hashlib.sha256(policy.tail).hexdigest()
     return hashlib.sha256(encode(policy)).hexdigest()
 
 

@@ -50,7 +50,7 @@ class Overrides(Struct, frozen=True):
             return decision
         if not back:
             return _explained(decision, None, "publishing is paused")
-        if first.parameters != back.policy.parameters:
+        if first.learned != back.policy.learned:
             return _explained(decision, None, f"held back, to go back to version {back.version} next")
         return _explained(decision, decision.policy, f"back to version {back.version}")
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.arrays import Floats, pack
 from lowmere.core.grid.billing import DemandCharges, DemandTariff
 from lowmere.core.grid.currencies import lacks_exchange_rate
+from lowmere.core.grid.holidays import near
 from lowmere.core.grid.plausibility import (
     COLUMNS,
     HIGHEST,
@@ -162,6 +163,7 @@ class PriceBook:
     timezone: str = "UTC"
     currency: str = ""
     market_currencies: Mapping[str, str] = field(default_factory=dict)  # of those that have been fetched
+    holidays: tuple[int, ...] = ()
 
     def currency_problem(self, terms: TariffTerms) -> str:
         """Why the market's prices can't be added to these terms' rates, if they are in another currency."""
@@ -217,6 +219,7 @@ class PriceBook:
             repeating=self._repeating(MAIN_TARIFF),
             demand=self._demand(MAIN_TARIFF),
             other_tariffs=others,
+            holidays=near(self.holidays, now) or UNSET,
             branches=tuple((each.branch_id, float(each.cap_kw)) for each in feeder.branches),
             export_cap_kw=UNSET if feeder.export_cap_kw is None else float(feeder.export_cap_kw),
         )

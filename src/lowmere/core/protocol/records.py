@@ -39,7 +39,7 @@ class Opened(Record, frozen=True):
 class Accepted(Record, frozen=True):
     """A batch of updates that count in this round, by farm."""
 
-    FORMAT: ClassVar[int] = 3
+    FORMAT: ClassVar[int] = 4
 
     contributions: dict[str, LocalUpdate]
 

@@ -27,6 +27,7 @@ def outlook_digest(outlook: RoundInputs) -> bytes:
     common = replace(
         common.with_limits({}), export_cap_kw=UNSET, export_caps=UNSET, stepped_caps=UNSET, parents=UNSET
     )
+    common = replace(common, holidays=UNSET)
     return hashlib.sha256(encode(common)).digest()
 
 

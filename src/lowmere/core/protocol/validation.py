@@ -8,6 +8,7 @@ import math
 
 import numpy as np
 
+from lowmere.core.grid.holidays import DAYS_AFTER, DAYS_BEFORE
 from lowmere.core.grid.site import DAY, MAX_AMOUNT
 from lowmere.core.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.core.grid.time import INTERVAL_S, Timetable, checked_timezone
@@ -59,6 +60,7 @@ def validate_outlook(outlook: RoundInputs) -> None:
         _require_between("outlook.later_caps", cap_kw, -MAX_FLOAT32, MAX_FLOAT32)
     for _, cap_kw in outlook.branches:
         _require_between("outlook.branches", cap_kw, 0, MAX_FLOAT32)
+    _require_between("len(outlook.holidays)", len(outlook.holidays or ()), 0, DAYS_BEFORE + 1 + DAYS_AFTER)
     _require_between("outlook.reference_price", outlook.reference_price, 0, MAX_FLOAT32)
     _require_between("len(outlook.currency)", len(outlook.currency), 0, MAX_CURRENCY)
     try:

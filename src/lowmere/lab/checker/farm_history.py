@@ -65,7 +65,7 @@ from lowmere.lab.run.history import (
     Synchronised,
 )
 from lowmere.lab.run.scenario import farm_secret
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.update import FORECASTER_WEIGHTS, PARAMETERS
 from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S
 
 RECENT_STEPS = 16  # A report that a fault holds up leaves within so many.
@@ -326,6 +326,7 @@ class FarmHistory:
     def _sent_update(self, update: Update) -> None:
         step, peaks = update.contribution.step, update.contribution.peaks
         small = len(step) <= 4 * len(PARAMETERS) and len(peaks) <= 4 * DAY_PARTS
+        small &= len(update.contribution.forecaster_step or b"") <= len(FORECASTER_WEIGHTS)
         self._expect(Invariant.SUMMARIES, small, update.round, "{} bytes of arrays", len(step + peaks))
         upload = self._upload(update.round)
         upload.sent += 1

@@ -273,7 +273,7 @@ class Sums:
 
 def is_candidate(policy: Policy, check: Check, safe_allowance: bytes) -> bool:
     """Whether farms bid under these parameters, and the allowance is no higher than the check found safe."""
-    is_alike = all(each.parameters == policy.parameters for each in check.candidates)
+    is_alike = all(each.learned == policy.learned for each in check.candidates)
     return is_alike and bool((unpack(policy.allowance) <= unpack(safe_allowance)).all())
 
 

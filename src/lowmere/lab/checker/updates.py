@@ -1,6 +1,7 @@
 """The check of one feeder's updates (P2): who was counted, and each merge again by docs/concepts/merge.md."""
 
 import itertools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -20,12 +21,21 @@ RULES = {
     "default": ("gain", "vote"),
     "no-penalty": ("gain", "vote"),
     "no-price": ("gain", "vote"),
+    "no-forecaster": ("gain", "vote"),
     "equal-weights": ("equal", "vote"),
     "default-equal": ("equal", "vote"),
     "default-mean": ("penalty", "mean"),
     "fedavg": ("equal", "mean"),
     "penalty": ("penalty", "mean"),
     "unrestrained": ("equal", "mean"),
+}
+# For those that learn the forecaster: its "weigh", how much violation counts, and the part that is trimmed.
+FORECASTERS = {
+    **dict.fromkeys(["default", "no-price"], ("penalty", 1.0, 0.2)),
+    "no-penalty": ("penalty", 0.0, 0.2),
+    **dict.fromkeys(["equal-weights", "default-equal"], ("equal", 1.0, 0.2)),
+    **dict.fromkeys(["penalty", "default-mean"], ("penalty", 1.0, 0.0)),
+    "fedavg": ("equal", 1.0, 0.0),
 }
 MOST_GUESSES = 256  # at which of their unanswered updates the farms had counted
 
@@ -92,7 +102,7 @@ class Updates:
         made += [evidence.policy] if evidence.policy else []
         guesses = itertools.product(*(choices[site_id] for site_id in evidence.counted))
         rule, earlier = self._data.rule, self._gone_back_to(evidence.round)
-        merged = [each for each in made if each.parameters not in earlier]
+        merged = [each for each in made if each.learned not in earlier]
         matches = any(
             is_merge(rule, base, guess, unpack(evidence.weights), merged)
             for guess in itertools.islice(guesses, MOST_GUESSES)
@@ -100,12 +110,12 @@ class Updates:
         example = "feeder {}, round {}: other weights or parameters"
         self._report.expect(Invariant.MERGE, matches, example, self._feeder_id, evidence.round)
 
-    def _gone_back_to(self, round: int) -> set[bytes]:
+    def _gone_back_to(self, round: int) -> set[tuple[bytes, ...]]:
         """The parameters that an operator's order may have put in the place of this round's merge."""
         versions = [
             order.version for order in self._sent_back if order.round <= round and order.version < round
         ]
-        return {self._policies[version].parameters for version in versions if version in self._policies}
+        return {self._policies[version].learned for version in versions if version in self._policies}
 
     def _spend_orders(self, evidence: Evidence) -> None:
         """Drops the orders to go back that this round ends.
@@ -117,11 +127,7 @@ class Updates:
         later = [order for order in self._sent_back if order.round > round]
         self._sent_back = standing + later
         # One that was given during this round may have come too late for it.
-        if (
-            standing
-            and policy
-            and (standing[0].round < round or policy.parameters in self._gone_back_to(round))
-        ):
+        if standing and policy and (standing[0].round < round or policy.learned in self._gone_back_to(round)):
             self._sent_back = later
 
 
@@ -130,8 +136,16 @@ def is_merge(
 ) -> bool:
     """Whether the rule gives the updates these weights, and takes `base` to these policies' parameters."""
     due_weights, parameters = merge(rule, unpack(base.parameters), updates)
+    shared = merge_forecaster(rule, unpack(base.extension.weights), updates)
+    # The last release's owners learn no forecaster.
+    made = [
+        unpack(each.extension.weights)
+        for each in policies
+        if each.extension.weights or base.extension.weights
+    ]
     return (
-        weights.shape == due_weights.shape
+        all(each.shape == shared.shape and np.allclose(each, shared, rtol=0, atol=2e-7) for each in made)
+        and weights.shape == due_weights.shape
         and np.allclose(weights, due_weights, rtol=1e-5, atol=0)
         and all(np.allclose(unpack(each.parameters), parameters, rtol=0, atol=2e-7) for each in policies)
     )
@@ -142,13 +156,7 @@ def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -
     if not (count := len(contributions)):
         return np.zeros(0), parameters
     weigh, learn = RULES[rule]
-    weights = np.ones(count)
-    rewards, violations = np.array([(each.reward, each.violation) for each in contributions]).T
-    scores = rewards.clip(-1e6, 1e6) - 0.5 * violations.clip(0, 1e6)
-    low, high = np.quantile(scores, [0.15, 0.85])
-    if weigh == "penalty":
-        weights += np.clip((scores - low) / max(high - low, 1e-9), 0, 1)
-    weights /= weights.sum()
+    weights = _by_level(weigh, contributions, 1.0)
     if weigh == "gain":
         changes = np.array([(each.reward_change, each.violation_change) for each in contributions])
         gains = changes.clip(-1e6, 1e6) @ [1, -2]
@@ -162,3 +170,32 @@ def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -
     else:
         wanted = parameters + weights @ steps
     return weights, np.clip(parameters + np.clip(wanted - parameters, -0.1, 0.1), -1, 1)
+
+
+def merge_forecaster(rule: str, shared: Floats, contributions: Sequence[LocalUpdate]) -> Floats:
+    """The forecaster's new weights, likewise; none if the rule learns none."""
+    if rule not in FORECASTERS:
+        return np.zeros(0)
+    shared = shared if len(shared) else np.array([0.5, 0.5, 0, 0, 0])
+    if not (count := len(contributions)):
+        return shared
+    weigh, penalty, trim = FORECASTERS[rule]
+    weights, cut = _by_level(weigh, contributions, penalty), min(math.ceil(trim * count), (count - 1) // 2)
+    grains = np.array([np.frombuffer(each.forecaster_step or bytes(5), np.int8) for each in contributions])
+    moves = []
+    for steps in (0.025 * grains.T).clip(-0.1, 0.1):
+        kept = sorted(range(count), key=steps.__getitem__)[cut : count - cut]
+        moves.append(np.average(steps[kept], weights=weights[kept]))
+    moved: Floats = np.clip(shared + np.array(moves), -1, 1)
+    return moved
+
+
+def _by_level(weigh: str, contributions: Sequence[LocalUpdate], penalty: float) -> Floats:
+    """Weights that add up to 1: by reward less violation for "penalty", and otherwise equal."""
+    weights = np.ones(len(contributions))
+    if weigh == "penalty":
+        rewards, violations = np.array([(each.reward, each.violation) for each in contributions]).T
+        scores = rewards.clip(-1e6, 1e6) - 0.5 * penalty * violations.clip(0, 1e6)
+        low, high = np.quantile(scores, [0.15, 0.85])
+        weights += np.clip((scores - low) / max(high - low, 1e-9), 0, 1)
+    return weights / float(weights.sum())

@@ -40,7 +40,7 @@ from lowmere.lab.run.scenario import (
 from lowmere.lab.run.store_records import last_change_revision, last_look, read_operations
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
-from lowmere.store.catalogue import put_caps, put_tariff
+from lowmere.store.catalogue import put_caps, put_holidays, put_tariff
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable, revision_of
 from lowmere.store.credentials import Register, read_register
 from lowmere.store.feeder_log import overrides_in, persist, read_evidence
@@ -158,6 +158,7 @@ class Runner:
     async def _announce(self, client: Client) -> None:
         book = price_book(self._fleet)
         await put_tariff(client, book.days, book.terms)
+        await client.txn((), [put_holidays(book.holidays)])
         for feeder_id in self._decided:
             await put_caps(client, feeder_id, temporary_caps(self._fleet, feeder_id))
 

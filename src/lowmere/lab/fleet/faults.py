@@ -17,7 +17,7 @@ from msgspec import Meta, Struct
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.learning.update import LocalUpdate
+from lowmere.learning.update import LocalUpdate, forecaster_steps
 from lowmere.runtime.tables.table import BadInput, read_text
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -201,8 +201,11 @@ def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
     # Huge, yet finite, so that it gets past a check for finite values and tests the merge itself.
     hostile_steps = (np.where(step > 0, -1e30, 1e30), np.full(len(step), np.nan), -step)
     hostile = hostile_steps[int(_draws(f"lie {round} {site_id}")[0] * len(hostile_steps))]
+    # In the forecaster's weights it asks for the largest step, against its own.
+    against = np.where(forecaster_steps([contribution])[0] > 0, -128, 127)
     return msgspec.structs.replace(
         contribution,
+        forecaster_step=against.astype(np.int8).tobytes(),
         step=hostile.astype("<f4").tobytes(),
         reward=LYING_REWARD,
         violation=0.0,

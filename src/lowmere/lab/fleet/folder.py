@@ -31,6 +31,7 @@ from lowmere.lab.fleet.tariffs import (
 )
 from lowmere.lab.fleet.traces import read_span, read_traces, write_traces
 from lowmere.provision.caps_file import known_target
+from lowmere.provision.holidays_file import holidays_in, write_holidays
 from lowmere.provision.review import CAP_COLUMNS, CAP_TARGET_COLUMNS, InputReview
 from lowmere.provision.rosters import (
     BRANCH_COLUMNS,
@@ -127,6 +128,7 @@ class Fleet:
     tariffs: Mapping[str, Tariff] = dataclasses.field(default_factory=dict)  # by tariff_id
     demand_prices: Mapping[str, float] = dataclasses.field(default_factory=dict)  # by site, per kW and month
     curtailing: frozenset[str] = frozenset()  # the sites whose `curtails` is stated, and not just the default
+    holidays: tuple[int, ...] = ()  # as in `core/grid/holidays.py`
 
     @property
     def rounds(self) -> int:
@@ -244,8 +246,8 @@ def read_fleet(path: Path | str) -> Fleet:
     rows = (row for row in cells.read_rows(folder / "sites.csv", ("site_id",)) if row.cells.get("curtails"))
     stated = (row.text("site_id", cells.identifier) for row in rows)
     curtailing = frozenset(site_id for site_id in stated if fleet.site(site_id).curtails)
-    demand_prices = read_demand_prices(folder / "sites.csv")
-    fleet = dataclasses.replace(fleet, demand_prices=demand_prices, curtailing=curtailing)
+    demand_prices, holidays = read_demand_prices(folder / "sites.csv"), holidays_in(folder)
+    fleet = dataclasses.replace(fleet, demand_prices=demand_prices, curtailing=curtailing, holidays=holidays)
     return with_connections(dataclasses.replace(fleet, timezone=_timezone(folder, tariffs), tariffs=others))
 
 
@@ -369,6 +371,7 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
         write_csv(folder / "caps.csv", (*CAP_COLUMNS, *CAP_TARGET_COLUMNS), map(_cap_cells, fleet.caps))
     else:
         (folder / "caps.csv").unlink(missing_ok=True)
+    write_holidays(folder, fleet.holidays)
     write_traces(
         folder / "traces.parquet", fleet.site_ids, fleet.first_interval, fleet.demand_kw, fleet.solar_kw
     )

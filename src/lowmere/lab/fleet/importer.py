@@ -49,6 +49,7 @@ ASSUMED = {"efficiency": "0.95", "wear_per_kwh": "0.03"}
 COPIED = (
     "feeders.csv",
     "branches.csv",
+    "holidays.csv",
     "caps.csv",
     "fleet.toml",
     "tariff.csv",

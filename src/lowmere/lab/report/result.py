@@ -15,7 +15,7 @@ from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import score
 from lowmere.lab.run.folder import is_older, stored_evidence
 from lowmere.lab.run.scenario import first_interval_of
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.update import FORECASTER_WEIGHTS, PARAMETERS
 
 
 class Totals(NamedTuple):
@@ -36,12 +36,16 @@ class Result:
         self._run = run = read_run(folder, fleet)
         self.fleet = run.fleet
         self._accounts = run.accounts()
-        self._parameters, self._weights = [], {}
+        self._names = run.manifest.get("parameter_names", PARAMETERS)
+        self._parameters, self._shared, self._weights = [], [], {}
         for each in () if is_older(run.manifest) else stored_evidence(folder):
             weights = self._weights[each.feeder_id, each.round] = np.full(len(run.fleet.site_ids), np.nan)
             weights[[run.fleet.row(site_id) for site_id in each.counted]] = unpack(each.weights)
             if each.policy:
-                self._parameters.append((each.feeder_id, each.round, *unpack(each.policy.parameters)))
+                version = each.feeder_id, each.round
+                self._parameters.append((*version, *each.policy.model_parameters(len(self._names))))
+                if shared := each.policy.extension.weights:
+                    self._shared.append((*version, *unpack(shared)))
 
     @cached_property
     def score(self) -> Totals:
@@ -91,7 +95,12 @@ class Result:
     @cached_property
     def parameters(self) -> pd.DataFrame:
         """A row for each published version: feeder_id, round, and each learned parameter."""
-        return pd.DataFrame(self._parameters, columns=["feeder_id", "round", *PARAMETERS])
+        return pd.DataFrame(self._parameters, columns=["feeder_id", "round", *self._names])
+
+    @cached_property
+    def forecaster(self) -> pd.DataFrame:
+        """A row for each version that has a shared forecaster: feeder_id, round, and each of its weights."""
+        return pd.DataFrame(self._shared, columns=["feeder_id", "round", *FORECASTER_WEIGHTS])
 
     @cached_property
     def weights(self) -> pd.DataFrame:

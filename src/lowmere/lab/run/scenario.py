@@ -48,7 +48,7 @@ def tariff_days(fleet: Fleet) -> list[Prices]:
 def price_book(fleet: Fleet) -> PriceBook:
     """The fleet's tariffs, as a co-op would hold them."""
     terms = {tariff_id: each.terms for tariff_id, each in fleet.tariffs.items() if each.terms}
-    return PriceBook(tariff_days(fleet), terms, fleet.timezone, fleet.currency)
+    return PriceBook(tariff_days(fleet), terms, fleet.timezone, fleet.currency, holidays=fleet.holidays)
 
 
 def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:

@@ -17,11 +17,24 @@ from lowmere.errors import UserError
 from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.rules import Rule
-from lowmere.learning.strategies.strategy import MOST_STATE, State
-from lowmere.learning.update import PARAMETERS, LocalUpdate, flaw
+from lowmere.learning.strategies.strategy import MOST_STATE, State, Strategy
+from lowmere.learning.update import MOST_PARAMETERS, PARAMETERS, LocalUpdate, flaw
 
 Shape = tuple[int | None, ...]  # None is any length but 0
 _ROUNDING = 1e-4  # of a sum of many 32-bit weights
+
+
+def parameter_names(model: Model | None) -> tuple[str, ...]:
+    """The names of a model's parameters. Raises UserError if they are not allowed."""
+    names = getattr(model, "parameter_names", PARAMETERS)
+    if not isinstance(names, list | tuple) or not all(isinstance(name, str) for name in names):
+        raise UserError(f"the model's `parameter_names` is {str(names)[:40]}; expected a list of names")
+    if not 1 <= len(names) <= MOST_PARAMETERS or len(set(names)) < len(names):
+        raise UserError(
+            f"the model has {len(names)} `parameter_names`, of which {len(set(names))} differ; expected 1 to "
+            f"{MOST_PARAMETERS} that all differ"
+        )
+    return tuple(names)
 
 
 class CheckedModel(Model):
@@ -31,6 +44,7 @@ class CheckedModel(Model):
         """It takes a copy of the model, for one farm."""
         self._model = own = deepcopy(model)
         self._plan, self._pace = own.plan, own.pace
+        self.parameter_names = parameter_names(own)
         if isinstance(own, ScenarioPlanner):  # Its training calls these itself.
             vars(own).update(plan=self.plan, pace=self.pace)
 
@@ -58,9 +72,10 @@ class CheckedModel(Model):
         update = self._model.train(parameters, yesterday, rng)
         _require_type("the model's `train`", update, LocalUpdate)
         _require_type("the model's `train`, in `step`,", update.step, bytes)
-        if problem := flaw(update):
+        if problem := flaw(update, len(self.parameter_names)):
             raise UserError(
-                f"the model's `train` returned a step of {len(update.step) / 4:g} values: {problem}"
+                f"the model's `train` returned a step of {len(update.step) / 4:g} values: {problem}, "
+                "one for each of its `parameter_names`"
             )
         return update
 
@@ -72,17 +87,26 @@ class CheckedModel(Model):
 
 def checked_rule(rule: Rule) -> Rule:
     """The rule, with each part raising UserError if its result has the wrong shape or is not finite."""
+    return rule._replace(
+        strategy=_checked_strategy(rule.strategy),
+        propose=_checked("propose", rule.propose, lambda _: (None, DAY)),
+        price=_checked("price", rule.price),
+        forecaster=rule.forecaster and _checked_strategy(rule.forecaster),
+    )
 
-    def checked(name: str, part: Any, shape: Callable[[Floats], Shape] = np.shape) -> Any:
-        def call(first: Floats, *others: Floats) -> Floats:
-            result: Floats = part(first, *others)
-            _require_array(f"the rule's `{name}`", result, shape(first), may_be_infinite=name == "propose")
-            return np.asarray(result, float)
 
-        return part and call
+def _checked(name: str, part: Any, shape: Callable[[Floats], Shape] = np.shape) -> Any:
+    def call(first: Floats, *others: Floats) -> Floats:
+        result: Floats = part(first, *others)
+        _require_array(f"the rule's `{name}`", result, shape(first), may_be_infinite=name == "propose")
+        return np.asarray(result, float)
 
+    return part and call
+
+
+def _checked_strategy(strategy: Strategy) -> Strategy:
     def weights(rewards: Floats, violations: Floats) -> Floats:
-        found: Floats = checked("weights", rule.strategy.weights)(rewards, violations)
+        found: Floats = _checked("weights", strategy.weights)(rewards, violations)
         if found.min() < 0 or found.sum() > 1 + _ROUNDING:
             raise UserError(
                 f"the rule's `weights` returned a lowest of {found.min():g} and a sum of {found.sum():g}; "
@@ -91,24 +115,20 @@ def checked_rule(rule: Rule) -> Rule:
         return found
 
     def optimiser(step: Floats, state: State) -> tuple[Floats, State]:
-        assert rule.strategy.optimiser
-        result = rule.strategy.optimiser(step, state)
+        assert strategy.optimiser
+        result = strategy.optimiser(step, state)
         if not (isinstance(result, tuple) and len(result) == 2 and isinstance(result[1], dict)):
             raise UserError("the rule's `optimiser` must return a step, and a dictionary of its state")
-        _require_array("the rule's `optimiser`", result[0], (len(PARAMETERS),))
+        _require_array("the rule's `optimiser`", result[0], step.shape)
         for name, values in result[1].items():
             _require_array(f"the rule's `optimiser`, in its state {name!r},", values, np.shape(values))
         if sum(map(np.size, result[1].values())) > MOST_STATE:
             raise UserError(f"the rule's `optimiser` may keep at most {MOST_STATE} numbers in its state")
         return result
 
-    parts = {name: checked(name, getattr(rule.strategy, name)) for name in ("aggregate", "gains")}
-    parts |= {"weights": weights, "optimiser": rule.strategy.optimiser and optimiser}
-    return rule._replace(
-        strategy=rule.strategy._replace(**parts),
-        propose=checked("propose", rule.propose, lambda _: (None, DAY)),
-        price=checked("price", rule.price),
-    )
+    parts = {name: _checked(name, getattr(strategy, name)) for name in ("aggregate", "gains")}
+    parts |= {"weights": weights, "optimiser": strategy.optimiser and optimiser}
+    return strategy._replace(**parts)
 
 
 def _require_type(what: str, found: object, kind: type) -> None:

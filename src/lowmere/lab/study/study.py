@@ -37,7 +37,7 @@ from lowmere.lab.run.scenario import (
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
-from lowmere.lab.study.checked_parts import checked_rule
+from lowmere.lab.study.checked_parts import checked_rule, parameter_names
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, StudyFarm, farm_batches
 from lowmere.lab.study.live_feeder import LiveFeeder
 from lowmere.lab.study.relayed_round import RelayedRound
@@ -75,6 +75,7 @@ class Study:
             "skipped_faults": self.skipped_faults,
             "rule": named if named == options.rule else "custom",
             "model": options.model and type(options.model).__name__,
+            "parameter_names": parameter_names(options.model),
         }
         self.folder = self._run = RunFolder(out.resolve(), fleet, self.rounds, manifest)
         self._tariffs = price_book(fleet)
@@ -209,7 +210,8 @@ class Study:
         terms, options = RoundConfig.of(self._settings, feeder), self._options
         rule = rule_named(options.rule) if isinstance(options.rule, str) else options.rule
         rule = rule if is_built_in(options.rule) else checked_rule(rule)
-        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, options.check))
+        count = len(parameter_names(options.model))
+        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, options.check, count))
 
 
 def _possible(faults: Faults) -> tuple[Faults, list[str]]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats, pack, unpack
-from lowmere.learning.update import MAX_STEP, LocalUpdate
+from lowmere.learning.update import FORECASTER_WEIGHTS, MAX_STEP, LocalUpdate, forecaster_steps
 
 State = dict[str, Floats]  # flat arrays, stored in 32 bits; empty in the first round
 MOST_STATE = 4096  # numbers, since the state is stored with every round
@@ -51,8 +51,25 @@ def aggregated(
         step, kept = strategy.optimiser(step, {name: unpack(values) for name, values in state.items()})
         if (size := sum(map(np.size, kept.values()))) > MOST_STATE:
             raise ValueError(f"the rule's state has {size} numbers, but may have at most {MOST_STATE}")
-    # The strategy may be another package's, so its step is bounded here too.
-    moved = np.clip(before + np.nan_to_num(step).clip(-MAX_STEP, MAX_STEP), -1, 1)
     return Aggregate(
-        pack(moved), pack(sides * weights), {name: pack(values) for name, values in kept.items()}
+        _moved(before, step), pack(sides * weights), {name: pack(values) for name, values in kept.items()}
     )
+
+
+def aggregated_forecaster(
+    strategy: Strategy, shared: bytes, updates: Sequence[LocalUpdate], penalty: float = 1.0
+) -> bytes:
+    """The forecaster's next weights, by a strategy's `weights` and `aggregate`. With none yet, the first."""
+    before = unpack(shared or pack([*FORECASTER_WEIGHTS.values()]))
+    if not updates:
+        return pack(before)
+    rewards, violations = np.array([(each.reward, each.violation) for each in updates], float).T
+    steps = forecaster_steps(updates).clip(-MAX_STEP, MAX_STEP)
+    weights = strategy.weights(rewards, penalty * violations)
+    return _moved(before, strategy.aggregate(before.copy(), steps, weights) - before)
+
+
+def _moved(before: Floats, step: Floats) -> bytes:
+    """The strategy may be another package's, so its step is bounded here too."""
+    moved = np.clip(before + np.nan_to_num(step).clip(-MAX_STEP, MAX_STEP), -1, 1)
+    return pack(moved)

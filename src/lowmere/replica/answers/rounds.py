@@ -60,3 +60,4 @@ class RoundDetail(RoundSummary, frozen=True):
     bold: Breakdown | None  # the awards' check; None if the round made none
     branches: list[BranchCheck]  # each branch that the round checked
     branch_id: str  # the one that the reason, the alarms and the figures are of; empty for the whole feeder
+    forecaster: dict[str, float] = {}  # the shared weights of a published version that has any

@@ -6,7 +6,7 @@ the operator can't judge: see store/after_theft.py.
 """
 
 import hashlib
-from datetime import datetime
+from datetime import date, datetime
 from itertools import groupby
 from typing import Annotated
 
@@ -33,7 +33,7 @@ from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.after_theft import SHUT_OUT_METER, kept_enrolments, kept_gap, kept_orders
 from lowmere.store.audit import AuditEvent
-from lowmere.store.catalogue import terms_in
+from lowmere.store.catalogue import read_holidays, terms_in
 from lowmere.store.client import Client, Delete, Get, Put, under, value_of
 from lowmere.store.credentials import NEW, KeyClaim, login_digest, put_enrolments, read_meters, read_operators
 from lowmere.store.etcd.disk import MemberDisk
@@ -79,13 +79,14 @@ class RosterReview(Struct, frozen=True):
     """All that the operator is asked to confirm."""
 
     is_due: bool  # No farm charges until it is confirmed.
-    digest: str  # of the fields from `settings` to `logins_to_remove`
+    digest: str  # of the fields from `settings` to `logins_to_remove`, and any `holidays`
     settings: Settings
     feeders: list[FeederReview]
     tariff: list[PriceRun]  # from the first day that a farm is still told of
     tariff_terms: dict[str, TariffTerms]
     logins_to_remove: list[str]  # all but the caller's
     charge_from_s: float  # the start of the first round that can rest on nothing else
+    holidays: list[date] = []
 
 
 class RosterConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
@@ -169,10 +170,11 @@ async def _review(call: RequestContext) -> tuple[RosterReview, list[Put]]:
     tariff = await _price_runs(call.client, int(now_s // INTERVAL_S))
     terms = terms_in(*await call.client.read(under(layout.TARIFF_TERMS)))
     shown = settings, reviews, tariff, terms, [each.name for each in logins if each.token_sha256 != own]
-    digest = hashlib.sha256(encode(shown)).hexdigest()[:32]
+    holidays = await read_holidays(call.client)
+    digest = hashlib.sha256(encode((*shown, holidays) if holidays else shown)).hexdigest()[:32]
     (unreviewed,) = await call.read(layout.UNREVIEWED)
     is_due = call.config.replica_list_cache().replicas.holds_charging or bool(unreviewed)
-    return RosterReview(is_due, digest, *shown, settings.start_of(first_round)), writes
+    return RosterReview(is_due, digest, *shown, settings.start_of(first_round), holidays), writes
 
 
 async def _review_feeder(call: RequestContext, feeder_id: str) -> tuple[FeederReview, list[Put]]:

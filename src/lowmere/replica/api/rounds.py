@@ -17,7 +17,7 @@ from lowmere.core.limits.check import binding_branches
 from lowmere.core.protocol.breakdown import branch_evidence, breakdowns, checked_caps_kw
 from lowmere.core.protocol.codec import Number
 from lowmere.core.protocol.records import Evidence
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.update import FORECASTER_WEIGHTS, PARAMETERS
 from lowmere.replica.answers.rounds import BranchCheck, Ending, RoundDetail, RoundSummary
 from lowmere.replica.api.feeders import named_feeders
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
@@ -67,6 +67,7 @@ async def explain_round(
         raise NotFound(f"round {round} of {feeder_id} checked no branch {branch_id[:80]}")
     evidence = branch_evidence(evidence, branch_id) if branch_id else evidence
     firm, bold = breakdowns(evidence)
+    shared = evidence.policy.extension.weights if evidence.policy and ending == "published" else b""
     return RoundDetail(
         **asdict(_round(evidence, ending)),
         summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
@@ -81,6 +82,7 @@ async def explain_round(
         bold=bold,
         branches=[BranchCheck(each, own.reason, each in binding) for each, own in results.items()],
         branch_id=branch_id,
+        forecaster=dict(zip(FORECASTER_WEIGHTS, unpack(shared).tolist(), strict=False)),
     )
 
 

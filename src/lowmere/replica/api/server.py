@@ -21,6 +21,7 @@ from lowmere.replica.api import (
     dashboard,
     enrolment,
     farms,
+    holidays,
     meter_readings,
     meters,
     operators,
@@ -77,6 +78,7 @@ _CHANGING = (
     replicas,
     rosters,
     tariff,
+    holidays,
 )
 _OTHERS = backup, check_settings, dashboard, meter_readings, proof, rounds, savings, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]

@@ -100,7 +100,7 @@ class LimitSelector:
         limit, has_missed_round = self._binding(moment)[0], moment.now_s >= outcome.missed_s
         policy = self._trust.policy
         if self.is_charging_held:
-            policy = replace(policy, parameters=STARTING_POLICY.parameters)
+            policy = replace(STARTING_POLICY, allowance=policy.allowance)
         if self.is_charging_held or not self._trust.limit:
             limit = limit.closed()
         fallback = self.in_fallback(moment) or self.is_under_unchecked_cut(moment)

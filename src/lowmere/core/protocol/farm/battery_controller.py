@@ -32,9 +32,11 @@ from lowmere.core.protocol.farm.curtailment import (
     export_share,
     limit_without_battery_kw,
 )
+from lowmere.core.protocol.farm.forecasting import Forecaster
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver
+from lowmere.learning.forecaster import OwnFit
 from lowmere.learning.interface import Model
 from lowmere.learning.model import ScenarioPlanner
 
@@ -73,7 +75,7 @@ class BatteryController:
         self._trust, self._limits = trust, limits
         self.history = MeterHistory.of(trust.sized_site)
         self.model: Model = ScenarioPlanner()
-        self.planning = local.Planning()
+        self.planning = local.Planning(forecaster=Forecaster(OwnFit(trust.saved.own_fit)))
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that is sent.
         self.health = Health()

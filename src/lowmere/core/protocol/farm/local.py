@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -31,7 +32,7 @@ from lowmere.core.control.tracking import new_states
 from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.billing import DemandCharge, DemandTariff
 from lowmere.core.grid.cap_schedule import lowest_kw
-from lowmere.core.grid.history import WEEK, MeterHistory, Week
+from lowmere.core.grid.history import MeterHistory, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs, prices, reference_price
 from lowmere.core.limits.bids import STEPS, YIELDS, Bids, bounded_bids, ladder, most_bids_kw
@@ -50,12 +51,13 @@ from lowmere.core.limits.gaps import Gaps
 from lowmere.core.limits.peaks import ALL_DAY, Declaration, declaration
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.summed import OwnLoad, farms_gaps, own_load
+from lowmere.core.protocol.farm.forecasting import Forecaster, moved_on, week_to_plan_on
 from lowmere.core.protocol.farm.prepared import Prepared
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.learning.interface import Model, Situation, Yesterday
 from lowmere.learning.model import ScenarioPlanner
-from lowmere.learning.update import LEAST_PENALTY, LocalUpdate, flaw
+from lowmere.learning.update import FORECASTER_WEIGHTS, LEAST_PENALTY, LocalUpdate, flaw
 
 SUNNY = 1.5, 3.0  # times the week's mean export: the least and the most that is expected on a clear day
 Absences = Sequence[tuple[float, float]]  # as in `Saved`
@@ -85,13 +87,14 @@ class ActiveLimits(NamedTuple):
 
 @dataclass
 class Planning:
-    """What a farm plans by besides its readings. None of it is saved, or needed for safety."""
+    """What a farm plans by besides its readings. None of it is needed for safety."""
 
     leftover: LeftoverValue = field(default_factory=LeftoverValue)
     sun: SunForecast | None = None
     is_greedy: bool = False  # for fault injection: it trains on its reward alone
     prepared: Prepared = field(default_factory=Prepared)
     peaks: PeakPlanner = field(default_factory=PeakPlanner)
+    forecaster: Forecaster = field(default_factory=Forecaster)
 
 
 class LocalFarm(Protocol):
@@ -116,6 +119,10 @@ class LocalFarm(Protocol):
         """The most that its battery can charge with no grant: in shadow mode, or if its controller dies."""
 
 
+def _parameters(farm: LocalFarm, policy: Policy) -> Floats:
+    return policy.model_parameters(len(farm.model.parameter_names))
+
+
 def _envelope(
     farm: LocalFarm,
     week: Week,
@@ -126,22 +133,28 @@ def _envelope(
     demand_rise: float | None = None,
 ) -> OperatingEnvelope:
     """`envelope_for` the kWh a day that the farm's model asks to shift."""
-    parameters = unpack(policy.parameters)
+    parameters = _parameters(farm, policy)
     claim_kwh, pace = farm.model.claim(parameters, farm.site, week), farm.model.pace(parameters)
-    return envelope_for(farm.site, week, now, claim_kwh, policy.allowance, limit, load_kw, demand_rise, pace)
+    found = envelope_for(farm.site, week, now, claim_kwh, policy.allowance, limit, load_kw, demand_rise, pace)
+    if week.known == DAY or not limit or demand_rise is not None:
+        return found
+    guessed = week_to_plan_on(farm.site, week, now, policy)  # It moves what a plan counts on, and no bound.
+    return found._replace(planned_limit_kw=planned_limit_kw(farm.site, guessed, found.even_kw, pace))
 
 
 def _situation(
     farm: LocalFarm,
+    policy: Policy,
     now: int,
-    days_kw: tuple[Floats, Floats],
+    week: Week,
     reading: tuple[float, float] | None,
     outlook: RoundInputs | None,
 ) -> Situation:
-    """What the farm knows in interval `now`, given the demand and solar of the week before it."""
+    """What the farm knows in interval `now`, given the week to plan on."""
     leftover, sun = farm.planning.leftover.at(now), farm.planning.sun
     timezone = outlook.timezone if outlook else "UTC"
-    return Situation(farm.site, now, *days_kw, reading, timezone, leftover, sun.around(now) if sun else None)
+    own = Situation(farm.site, now, *week[:2], reading, timezone, leftover, sun.around(now) if sun else None)
+    return farm.planning.forecaster.corrected(own, week, policy, outlook)
 
 
 def local_update(
@@ -153,24 +166,24 @@ def local_update(
     rng: np.random.Generator,
 ) -> LocalUpdate:
     """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
-    site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
+    site, now, parameters = farm.site, outlook.now, _parameters(farm, policy)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     declared = declared_peaks(farm, now)
     tariff = prices(outlook, now - DAY, 2 * DAY)
     figures = declared._asdict() | {"gap_end": declared.gap_end or UNSET}
     figures["sun_hours"] = UNSET if declared.sun_hours == ALL_DAY else declared.sun_hours
+    old, new = week_to_plan_on(site, before, now - DAY, policy), week_to_plan_on(site, week, now, policy)
+
+    @cache
+    def situation(step: int) -> Situation:
+        reading = (float(new.demand_kw[-1, step]), float(new.solar_kw[-1, step])) if step < DAY else None
+        return _situation(farm, policy, now - DAY + step, moved_on(old, new, step), reading, outlook)
+
+    figures["forecaster_step"] = farm.planning.forecaster.trained(situation(0), before, week, policy)
     no_step = replace(LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, b""), **figures)
     if not has_battery(site) or tariff is None or before.known < DAY:
         return no_step
-    demand_kw, solar_kw = (np.append(old, new[-1]) for old, new in zip(before[:2], week[:2], strict=True))
     claim_kwh = farm.model.claim(parameters, site, week)
-
-    def situation(step: int) -> Situation:
-        then = WEEK + step
-        days_kw = demand_kw[step:then].reshape(-1, DAY), solar_kw[step:then].reshape(-1, DAY)
-        reading = (float(demand_kw[then]), float(solar_kw[then])) if step < DAY else None
-        return _situation(farm, now - DAY + step, days_kw, reading, outlook)
-
     usual = envelope_for(site, week, now, claim_kwh, policy.allowance, limit)
     scale = (limit.penalty if limit else 0.0) * reference_price(outlook, tariff[0])
     yesterday = Yesterday(
@@ -188,7 +201,8 @@ def local_update(
         heeds_penalty=not farm.planning.is_greedy,
     )
     update = farm.model.train(parameters, yesterday, rng)
-    return no_step if flaw(update) else replace(update, **figures)  # A flaw is held as a fault.
+    is_flawed = flaw(update, len(parameters))  # The owner would hold that as a fault.
+    return no_step if is_flawed else replace(update, **figures)
 
 
 def _twice(day: Floats) -> Floats:
@@ -202,7 +216,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     that is free, to refill its backup or to keep full.
     """
     site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
-    week, parameters = history.week_before(now), unpack(candidate.parameters)
+    week, parameters = history.week_before(now), _parameters(farm, candidate)
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
     reading = None if read_in is None else history.at(read_in)
     tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
@@ -217,7 +231,8 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
             farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
         )
         inputs = farm.planning.peaks.limited(inputs, site, active.outlook, now, week, reading, stored_kwh)
-        situation = _situation(farm, now, week[:2], reading, active.outlook)
+        guessed = week_to_plan_on(site, week, now, active.policy)
+        situation = _situation(farm, candidate, now, guessed, reading, active.outlook)
         plan = farm.model.plan(parameters, situation, inputs, DAY)
         power_kw = planned_power_kw(site, plan, stored_kwh)
         planned_kw = room_taken_kw(plan, power_kw, week.baseline_kw)[slots_from(-now)]
@@ -358,8 +373,9 @@ def _plan(
     inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
     known = farm.site, active.outlook, interval, week, reading, farm.stored_kwh
     inputs = farm.planning.peaks.limited(inputs, *known)
-    situation = _situation(farm, interval, week[:2], reading, active.outlook)
-    return farm.model.plan(unpack(active.policy.parameters), situation, inputs, steps)
+    guessed = week_to_plan_on(farm.site, week, interval, active.policy)
+    situation = _situation(farm, active.policy, interval, guessed, reading, active.outlook)
+    return farm.model.plan(_parameters(farm, active.policy), situation, inputs, steps)
 
 
 def _plan_inputs(
@@ -419,7 +435,8 @@ def warm_up() -> None:
     limit = SafetyLimits(now, 1.0, 1.0, pack(ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     outlook = replace(outlook, demand=DemandTariff("UTC", (DemandCharge(price_per_kw=1.0),)))
-    local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
+    learned = Policy.of(np.zeros(0), STARTING_POLICY.allowance, pack([*FORECASTER_WEIGHTS.values()]))
+    local_update(farm, learned, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, now)
     farm.planning.leftover.note(now, np.ones(CELLS), 1.0)
     bids_for(farm, STARTING_POLICY, now, 1.0, ActiveLimits(STARTING_POLICY, limit, outlook, False))

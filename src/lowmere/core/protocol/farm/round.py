@@ -161,7 +161,7 @@ class FarmRound:
         saved = replace(
             saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
         )
-        return Reaction(saved, self._draw)
+        return Reaction(replace(saved, own_fit=self._battery.planning.forecaster.fit.to_save()), self._draw)
 
     def forget_open_round(self) -> None:
         """Drop the round that it heard open, and its update for it."""

@@ -70,6 +70,7 @@ class Saved(Struct, frozen=True):
     drawn_sha256: bytes = b""  # of that draw
     absences: tuple[tuple[float, float], ...] = ()  # when the live sum lacked it, in intervals and fractions
     pause_s: float = 0.0  # the longest that a signal has set since its last outcome: see `control/grant.py`
+    own_fit: bytes = b""  # of the shared forecaster, as of its last draw: see `OwnFit`
 
 
 class Reaction(NamedTuple):

@@ -272,7 +272,8 @@ class RoundMachine:
     def _take_update(self, now: float, site_id: str, update: Update) -> Reason | None:
         log = next((log for log in self.logs if log.opened.round == update.round), None)
         is_open = log and self.phase is Phase.COLLECTING and now < self._closes_s(log)
-        return self._uploads.take(now, site_id, update, log, self.config.site_ids if is_open else frozenset())
+        open_to = self.config.site_ids if is_open else frozenset()
+        return self._uploads.take(now, site_id, update, log, open_to, self.config.merge.parameter_count)
 
     def _take_newer_version(self, held: NewerVersion) -> Reason | None:
         log, feeder_id = self._log, self.config.feeder.feeder_id

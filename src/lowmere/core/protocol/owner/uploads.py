@@ -31,14 +31,20 @@ class Uploads:
         self.batch_due_s = self._all_in_s = math.inf
 
     def take(
-        self, now: float, site_id: str, update: Update, log: RoundLog | None, open_to: frozenset[str]
+        self,
+        now: float,
+        site_id: str,
+        update: Update,
+        log: RoundLog | None,
+        open_to: frozenset[str],
+        parameter_count: int,
     ) -> Reason | None:
         """Take an update for the round of `log`. Returns the reason if it is rejected.
 
         `open_to` is the roster while updates are being collected, and otherwise empty.
         """
         self._unanswered.pop(site_id, None)  # A rejection names no update, so it must be of the last.
-        if flaw(update.contribution):
+        if flaw(update.contribution, parameter_count):
             return "non_finite"
         if log is None or update.base_version != log.opened.base_version:
             return "stale"
