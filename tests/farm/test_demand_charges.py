@@ -103,6 +103,14 @@ async def test_the_peak_that_it_could_not_shave_outlasts_a_restart_and_is_on_the
     assert "with an idle battery. The month's saving" in render.home("dairy", view)
 
 
+async def test_the_farmer_is_told_when_the_peak_holds_the_battery_back_or_makes_it_discharge(tmp_path):
+    rig = await billed(tmp_path, stored_kwh=100.0)
+    await rig.run(30)
+    assert "held back, as more would raise the month's demand charge" in (await rig.program.describe()).reason
+    await rig.run(30, load_kw=65.0)
+    assert (await rig.program.describe()).reason.startswith("Discharging to hold down the peak")
+
+
 async def test_keep_full_charges_past_the_peak(tmp_path):
     rig = await billed(tmp_path)
     rig.program.loop.battery.keeps_full = True

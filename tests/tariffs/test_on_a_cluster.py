@@ -67,6 +67,7 @@ async def test_farms_get_their_own_prices_and_a_replica_that_dies_stops_no_fetch
         coop.ask("tariff", "locale", "--currency", "EUR", "--timezone", "Europe/Dublin")
         assert "expected the co-op's EUR" in set_terms(coop, "night", NIGHT + 'currency = "GBP"').stderr
         assert set_terms(coop, "night", NIGHT).returncode == 0
+        assert "with 7 per kW of a month's peak" in coop.run("tariff", "list").stdout
         assert "prices from entsoe/BE until" in set_terms(coop, "market", MARKET).stderr
         coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.25), 0.05)
         eventually(lambda: not price_alarms(coop))

@@ -20,6 +20,7 @@ _LIMITS = {
     Limit.DRAW: "the farm's award from the co-op",
     Limit.GRANT_ENDING: "a late live signal",
 }
+_FOR_PEAK = "to hold down the peak that sets the month's demand charge"
 _VERBS = {  # before the battery has followed its setpoint, and after
     "charge": ("Starting to charge", "Charging"),
     "discharge": ("Starting to discharge", "Discharging"),
@@ -126,6 +127,8 @@ def _why_discharging(now: Situation) -> str:
         return "to keep within the network operator's limit for this farm"
     if now.load_kw > now.bounds.share_kw:
         return "to keep the farm within its fixed share of the feeder"
+    if max(now.load_kw, now.mean_load_kw) > now.targets.peak_limit_kw:
+        return _FOR_PEAK
     if now.targets.required_discharge:
         return f"to relieve {now.network}, whose load is forecast to be over its cap"
     if now.mean_load_kw > now.bounds.share_kw:
@@ -146,6 +149,8 @@ def _why_it_would_charge(now: Situation) -> str:
     if is_spare and now.usable_kwh < targets.from_surplus_kwh - near_kwh:
         return "from the farm's spare solar power"
     if max(now.usable_kwh, 0.0) < targets.from_grid_kwh - near_kwh:
+        if math.isfinite(targets.peak_limit_kw):
+            return f"at {now.price}, to use when power is dear or {_FOR_PEAK}"
         return f"while power is cheap ({now.price}), to use when it is dear"
     is_capped = math.isfinite(now.bounds.export_share_kw)
     is_own = now.bounds.export_kw < now.site.connection_kw[1] and now.load_kw < -now.bounds.export_kw
@@ -161,7 +166,10 @@ def _what_limits(now: Situation) -> str:
         return now.bound.why
     if now.is_cut_off and abs(now.setpoint_kw) <= IDLE_KW:
         return f"{now.why_cut_off}, which grants the room for that"
-    return now.bound.value.format(network=now.network) if now.bound else ""
+    if now.bound:
+        return now.bound.value.format(network=now.network)
+    is_at_peak = max(now.load_kw, now.mean_load_kw) + now.setpoint_kw > now.targets.peak_limit_kw - IDLE_KW
+    return "more would raise the month's demand charge" if is_at_peak and now.setpoint_kw >= -IDLE_KW else ""
 
 
 def _why_idle(now: Situation) -> str:

@@ -13,7 +13,7 @@ import numpy as np
 
 from lowmere.core.control import forecast
 from lowmere.core.control.dispatch import above_backup_kwh
-from lowmere.core.control.peak_shaving import lowest_peak_kw, reserve_kwh, run_days
+from lowmere.core.control.peak_shaving import SURPRISE, lowest_peak_kw, reserve_kwh, run_days
 from lowmere.core.control.planner import BatteryParams, PlanInputs, marginal_values
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.billing import DemandCharge, DemandPeriod, DemandTariff, bill
@@ -166,7 +166,12 @@ def _best_levels_kw(
         if holds.any():
             level_kw = lowest_peak_kw(load_kw, period.holds, battery, battery.kwh)
             low_kw = max(level_kw, period.least_kw)
-            high_kw = min(days_kw[:, holds].max() + battery.kw, usual.import_limit_kw[holds].max())
+            most_kw = days_kw[
+                :, holds
+            ].max()  # The highest level asks for no shaving, and holds nothing back.
+            high_kw = max(
+                min(most_kw + battery.kw, usual.import_limit_kw[holds].max()), (1 + SURPRISE) * most_kw
+            )
             tried_kw = low_kw + max(high_kw - low_kw, 0.0) * _LEVELS
             limits_kw = [np.where(holds, np.minimum(limit_kw, kw), limit_kw) for kw in tried_kw]
             limit_kw = limits_kw[best := int(np.argmin([cost(each) for each in limits_kw]))]

@@ -48,6 +48,9 @@ async def read_coverage(client: Client, now: int, farms: Mapping[str, int]) -> t
         summary = _in_words(coverage, market.removeprefix(MARKET))
         if terms and (note := book.currency_note(terms)):
             summary += f" ({note})"
+        if terms and terms.demand:
+            listed = " and ".join(f"{each.price_per_kw:g}" for each in terms.demand)
+            summary += f", with {listed} per kW of a month's peak"
         found.append(replace(coverage, summary=summary))
     return tuple(found)
 
