@@ -98,7 +98,7 @@ async def first_round(coop: Coop, patience_s: float) -> None:
     until_s, looks = time.monotonic() + patience_s, []
     async with costs(coop, "a round"):
         while len(signed_s) < len(coop.sizes) and time.monotonic() < until_s:
-            looks.append(await coop.ask("GET", "status"))
+            looks.append(await coop.ask("GET", "status?brief=true"))
             await asyncio.sleep(PAGE_EVERY_S)
     watching.cancel()
     print(f"  status, as an open page asks for it: {spread(looks)}")
@@ -133,7 +133,7 @@ async def follow_envelopes(coop: Coop, server: Vtn3, for_s: float) -> None:
 
 async def look(coop: Coop) -> None:
     feeder = max(coop.sizes, key=coop.sizes.__getitem__)
-    for path in "status", f"feeders/{feeder}", "changes?limit=50":
+    for path in "status", "status?brief=true", f"feeders/{feeder}", "changes?limit=50":
         took_s = []
         for _ in range(5):
             took_s.append(await coop.ask("GET", path))
@@ -161,7 +161,9 @@ async def lose_replicas(coop: Coop) -> None:
 async def measure(options: argparse.Namespace, folder: Path) -> None:
     async with contextlib.AsyncExitStack() as stack:
         sizes = uneven_sizes(options.farms, options.feeders, options.seed)
-        coop = Coop(stack, folder, sizes, options.replicas, f"--workers={options.workers}")
+        coop = Coop(
+            stack, folder, sizes, options.replicas, f"--workers={options.workers}", branches=options.branches
+        )
         server = await stack.enter_async_context(Vtn3().serving())
         env = {"PYTHONPATH": options.source} if options.source else {}
         coop.start(options.apart_ms / 1000, env, envelopes.table(server) * ("openadr" in options.parts))
@@ -194,6 +196,7 @@ def main() -> None:
     parser, parts = parser_for("feeders", __doc__), ["round", "changes", "openadr", "status", "failures"]
     parser.add_argument("--feeders", type=int, default=1000, help="of very uneven sizes")
     parser.add_argument("--farms", type=int, default=100_000, help="in all")
+    parser.add_argument("--branches", type=int, default=0, help="of each feeder, inside one another")
     parser.add_argument("--replicas", type=int, default=5, help="each with its own store and outside copy")
     parser.add_argument("--workers", type=int, default=2, help="of each replica")
     parser.add_argument("--apart-ms", type=float, default=0, help="the round trip between two stores")

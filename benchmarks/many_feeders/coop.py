@@ -24,7 +24,7 @@ from lowmere.replica.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.runtime.config import read_config, write_config
 from lowmere.store.client import Client
 
-SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw"
+SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw,branch_id"
 SHARE_KW = 90
 BEHIND_DELAY = BLOCK - 4  # The store's ports move to the end of their replica's block.
 
@@ -46,16 +46,31 @@ class Coop:
         sizes: dict[str, int],
         replicas: int,
         *options: str,
+        branches: int = 0,
     ) -> None:
         self.folder, self.sizes, self._stack = folder, sizes, stack
         self._ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]
         caps = (f"{feeder},{self.cap_kw(feeder)}" for feeder in sizes)
-        sites = (f"{f}-{n},{f},{SHARE_KW},400,100,0.95,0.03,95" for f in sizes for n in range(sizes[f]))
+        places = ["", *(f"b{number}" for number in range(1, 1 + branches))]  # Each lies in a binary tree.
+        sites = (
+            f"{f}-{n},{f},{SHARE_KW},400,100,0.95,0.03,95,{places[n % len(places)]}"
+            for f in sizes
+            for n in range(sizes[f])
+        )
+        if branches:
+            rows = (
+                f"{places[n]},{f},{self.cap_kw(f)},{places[n // 2]}"
+                for f in sizes
+                for n in range(1, len(places))
+            )
+            (folder / "branches.csv").write_text(
+                "\n".join(["branch_id,feeder_id,cap_kw,parent_id", *rows, ""])
+            )
         (folder / "feeders.csv").write_text("\n".join(["feeder_id,cap_kw", *caps, ""]))
         (folder / "sites.csv").write_text("\n".join([SITES, *sites, ""]))
-        places = (f"--replica=r{number}={LOOPBACK}:{port}" for number, port in enumerate(self._ports))
+        servers = (f"--replica=r{number}={LOOPBACK}:{port}" for number, port in enumerate(self._ports))
         subprocess.run(
-            [LOWMERE, "init", "coop", *places, *options], cwd=folder, check=True, capture_output=True
+            [LOWMERE, "init", "coop", *servers, *options], cwd=folder, check=True, capture_output=True
         )
         self._configs = [folder / f"coop/replicas/r{number}/replica.toml" for number in range(replicas)]
         self.replicas: list[ReplicaProcess] = []

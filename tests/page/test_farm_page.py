@@ -7,6 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from lowmere.core.protocol.messages import FallBack, Rejected
+from lowmere.farm.held_back import HeldInterval
 from lowmere.farm.keep_full import set_keep_full
 from tests.farm.farmer import served_farm
 from tests.farm.rig import CHEAP_FIRST, SITE
@@ -51,6 +52,22 @@ def test_a_farmer_logs_in_reads_the_page_keeps_the_battery_full_and_saves_a_stat
 
         page.get_by_role("button", name="Log out").click()
         expect(page.get_by_label("Password")).to_be_visible()
+
+
+def test_a_farmer_sees_what_the_battery_asked_for_what_it_got_and_which_limit_held_it(page, tmp_path):
+    page.set_viewport_size({"width": 360, "height": 800})
+    with served_farm(tmp_path) as farm:
+        name, now = "the cap of branch <img src=x>" + 35 * "W", int(farm.time_s // 900)
+        farm.logbook.write([], [], held=[HeldInterval(now - 2 * n, 0, 10, 2.5, name) for n in range(1, 9)])
+        enter(page, farm)
+        expect(page.get_by_text("It asks for 50.0 kW, and gets 40.0 kW")).to_contain_text(
+            "with no live signal"
+        )
+        expect(page.get_by_role("row", name="Thu 23:30\u201323:45")).to_contain_text(f"{name}40 kW10 kW")
+        page.get_by_text("Earlier this week").click()
+        expect(page.get_by_role("row", name=name)).to_have_count(8)
+        page.screenshot(path=tmp_path / "page.png", full_page=True)
+        assert page.evaluate("document.documentElement.scrollWidth") <= 360
 
 
 def enter(page, farm):
