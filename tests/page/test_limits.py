@@ -43,7 +43,7 @@ def test_the_tree_shows_the_limit_that_binds_and_the_one_in_trouble_is_found(pag
         indents = [row.bounding_box()["x"] for row in rows.all()]
         assert indents == sorted(set(indents))
         expect(page.locator("#limits h2")).to_contain_text(f"Binding now: the cap of branch {HOSTILE}birch")
-        expect(page.locator("#troubles")).to_have_text("None of 12 limits is in trouble.")
+        expect(page.locator("#troubles")).to_have_text("None of 12 limits is known to be in trouble.")
 
         answer = replica.change(page, "feeders/birch", method="GET")
         lines = list(_detail_lines(msgspec.convert(answer, FeederDetail), False))

@@ -170,8 +170,7 @@ class FeederReader:
         """In a large cluster, start to read the rounds that have ended, so that `read` finds few."""
         if len(feeder_ids := self._listings.by_feeder) > AT_ONCE:
             await refresh(client, self._records.tips)
-            rounds = self._last_rounds(feeder_ids)
-            self._decisions.read_later(client, {each: last for each, last in rounds.items() if last[0]})
+            self._decisions.read_ahead(client, self._last_rounds(feeder_ids))
 
     def _last_rounds(self, feeder_ids: Iterable[str]) -> dict[str, tuple[int, int]]:
         """Each feeder's last decided round; and if it has reserves to show, the revision of its roster."""

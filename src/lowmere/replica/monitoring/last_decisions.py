@@ -9,12 +9,14 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.alarms import only_alarms, only_notices
 from lowmere.core.grid.arrays import Floats, unpack_slots
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.breakdown import checked_caps_kw
+from lowmere.core.protocol.codec import Malformed
 from lowmere.replica.monitoring.each_feeder import AT_ONCE, for_each
 from lowmere.replica.monitoring.health import (
     LastRound,
@@ -22,7 +24,7 @@ from lowmere.replica.monitoring.health import (
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.roster_room import unseen_room
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, value_of
+from lowmere.store.client import Client, Get, StoreUnavailable, under, value_of
 from lowmere.store.feeder_log import count_evidence, read_evidence
 from lowmere.store.segments import Fetch, MissingHistory, no_history
 from lowmere.store.votes import VOTE_S, read_head
@@ -50,40 +52,31 @@ class LastDecisions:
     def __init__(self, cluster_key: bytes, fetch: Fetch = no_history) -> None:
         self._cluster_key, self._fetch = cluster_key, fetch
         self._decisions: dict[str, LastDecision] = {}
-        self._undecided: set[str] = set()  # the feeders that have been found to have none
         self._background: asyncio.Task[object] | None = None
 
     async def of_all(
         self, client: Client, rounds: Mapping[str, tuple[int, int]], patient_until_s: float
     ) -> dict[str, LastDecision | None]:
-        """Each feeder's last decision, given its round and its roster's revision.
+        """Each feeder's last decision, given its round and its roster's revision."""
+        known = {each: self.known(each, *rounds[each]) for each in rounds}
+        due = [each for each in rounds if not known[each]]
+        if len(due) > AT_ONCE:  # In a new cluster, one read shows that most have none.
+            (heads,) = await client.read(replace(under(layout.HEADS), keys_only=True))
+            due = sorted({layout.feeder_of(each.key) for each in heads}.intersection(due))
+        return known | await for_each(
+            due, lambda each: self.read(client, each, patient_until_s, rounds[each][1])
+        )
 
-        While very many end at once, each feeder shows its round before until the background has read the new.
-        """
-        due = [each for each in rounds if not self.known(each, *rounds[each])]
-        if len(due) > AT_ONCE:
-            self.read_later(client, rounds)
-            due = [each for each in due if not self._can_wait(each)]
-        found = await for_each(due, lambda each: self.read(client, each, patient_until_s, rounds[each][1]))
-        return {each: found[each] if each in found else self._decisions.get(each) for each in rounds}
-
-    def _can_wait(self, feeder_id: str) -> bool:
-        """One that was unsigned can't: if it has been signed since, it would raise a false alarm."""
-        known = self._decisions.get(feeder_id)
-        return known.last.is_signed if known else feeder_id in self._undecided
-
-    def read_later(self, client: Client, rounds: Mapping[str, tuple[int, int]]) -> None:
-        """Start to read those of these decisions that are new, unless that is going on."""
+    def read_ahead(self, client: Client, rounds: Mapping[str, tuple[int, int]]) -> None:
+        """Start to read those of these decisions that are new, so that `of_all` has few left to read."""
 
         async def read(feeder_id: str) -> None:
-            try:
-                await self.read(client, feeder_id, time.monotonic() + VOTE_S, rounds[feeder_id][1])
-            except Exception:  # The next look reads it itself, and tells of any fault.
-                self._decisions.pop(feeder_id, None)
-                self._undecided.discard(feeder_id)
+            if not self.known(feeder_id, *rounds[feeder_id]):
+                with contextlib.suppress(StoreUnavailable, Malformed):  # `of_all` tells of these.
+                    await self.read(client, feeder_id, time.monotonic() + VOTE_S, rounds[feeder_id][1])
 
         if not self._background or self._background.done():
-            new = [e for e in rounds if self._can_wait(e) and not self.known(e, *rounds[e])]
+            new = [each for each, last in rounds.items() if last[0] and not self.known(each, *last)]
             self._background = asyncio.create_task(for_each(new, read, FEW))
 
     def close(self) -> None:
@@ -108,8 +101,6 @@ class LastDecisions:
         until_s = patient_until_s if not known or known.last.is_signed else -math.inf
         keys = layout.FeederKeys(feeder_id)
         if not (stored := await read_head(client, keys, self._cluster_key, until_s)):
-            self._decisions.pop(feeder_id, None)
-            self._undecided.add(feeder_id)
             return None
         outcome, is_signed = stored.outcome, stored.is_signed
         read, found = partial(read_evidence, client, feeder_id, limit=1, fetch=self._fetch), []

@@ -13,11 +13,12 @@ export function showTroubles(feeders) {
   const total = feeders.reduce((sum, { limits }) => sum + limits, 0);
   if (total <= feeders.length) return show("troubles");
   const found = feeders.flatMap((feeder) => limitsInTrouble(feeder).map((name) => [feeder.feeder_id, name]));
+  const verb = ["is known to be", "is"][found.length] ?? "are";
   const entry = ([feeder, name]) =>
     h("li", h("a.link.state.bad", { href: `#${new URLSearchParams({ feeder })}` }, `${feeder}: ${capCalled(name)}`));
   show(
     "troubles",
-    h("p.note", `${found.length ? whole(found.length) : "None"} of ${count(total, "limit")} ${found.length > 1 ? "are" : "is"} in trouble.`),
+    h("p.note", `${found.length ? whole(found.length) : "None"} of ${count(total, "limit")} ${verb} in trouble.`),
     h("ul", found.slice(0, TROUBLES_SHOWN).map(entry)),
   );
 }
