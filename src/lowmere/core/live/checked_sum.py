@@ -82,10 +82,8 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         excess_kw = max(self.checking.beyond_sum_kw(now_s, 1).values(), default=0.0)
         seen = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
-        guard_kw, slack_kw = (
-            seen.reserves_kw["guard_kw"],
-            unnoticed_kw(constraint.cap_kw(now_s), seen.noise_kw),
-        )
+        guard_kw = seen.reserves_kw["guard_kw"]
+        slack_kw = unnoticed_kw(constraint.cap_kw(now_s), seen.noise_kw)
         freed_kw = self.checking.freed_kw(now_s, guard_kw, slack_kw, response_s)
         left_kw = {**seen.reserves_kw, "guard_kw": guard_kw - freed_kw}
         return seen._replace(reserve_kw=seen.reserve_kw - freed_kw, reserves_kw=left_kw, freed_kw=freed_kw)

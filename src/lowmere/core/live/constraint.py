@@ -11,14 +11,13 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.bounded import Bounded
-from lowmere.core.grid.site import DAY, Branch, Feeder
+from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S
 from lowmere.core.limits.reserve import live_limits, summed_under
 from lowmere.core.limits.state import load_state
 from lowmere.core.live.export import Exporters
 from lowmere.core.live.farms_sum import FarmsSum
-from lowmere.core.live.meter_monitor import MOST_DRAW
 from lowmere.core.live.status import EXPORT, IMPORT, ConstraintKind, constraint_name
 
 
@@ -28,12 +27,11 @@ class Constraint(NamedTuple):
     name: str  # as in the month's proof
     kind: ConstraintKind
     branch_id: str  # where it is measured; empty for the feeder's head
-    parent: str  # the name of the next constraint above it in that direction, if there is one
+    parent: str  # the name of the next constraint on import above it, if there is one
     members: Bools  # by installed farm: those in its sum
     covered: Bools  # those, and any under it that are summed higher up, which count at their connections
     nominal_kw: float  # its cap at times with no other
     steered_kw: Floats  # by member: its battery's kW, or the export connection of a farm that can curtail
-    possible: Bounded  # what the flow can be at all
     sums: FarmsSum  # which reads a live sum of the members' draws
     exporters: Exporters | None = None  # only on the feeder's export. Farms hold a branch's in parts.
     # By slot: the cap, the room that the last round sold, and the most charging that needs no grant.
@@ -46,6 +44,11 @@ class Constraint(NamedTuple):
     def side(self) -> int:
         """1 for import, and -1 for export."""
         return -1 if self.kind == EXPORT else 1
+
+    @property
+    def possible(self) -> Bounded:
+        """What the flow can be at all."""
+        return self.sums.possible if self.side > 0 else self.sums.possible.mirrored()
 
     @property
     def farms(self) -> tuple[Sequence[str], bytes, bytes]:
@@ -70,50 +73,34 @@ class Constraint(NamedTuple):
 
 def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
     """On import, the feeder's and its summed branches', with parents first. Then the same on export."""
-    found = [_on_import(feeder, merge_state, branch) for branch in (None, *feeder.summed_branches)]
-    caps_kw = [feeder.export_cap_kw, *(branch.export_cap_kw for branch in feeder.summed_branches)]
-    return found + [
-        _on_export(own, cap_kw, None if own.branch_id else Exporters(feeder, load_state(merge_state)))
-        for own, cap_kw in zip(found, caps_kw, strict=True)
-        if cap_kw is not None
-    ]
-
-
-def _on_export(own: Constraint, cap_kw: float, exporters: Exporters | None) -> Constraint:
-    name, steered_kw = (
-        constraint_name(EXPORT, own.branch_id),
-        exporters.steered_kw if exporters else 0 * own.steered_kw,
-    )
-    figures = own.members, own.covered, cap_kw, steered_kw, own.possible.mirrored()
-    return Constraint(name, EXPORT, own.branch_id, "", *figures, own.sums, exporters)
-
-
-def _on_import(feeder: Feeder, merge_state: bytes, branch: Branch | None) -> Constraint:
-    bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
-    part, branch_id = (feeder.summed_on(branch), branch.branch_id) if branch else (feeder, "")
-    covered = [branch_id in ("", *feeder.tree.path(site.branch_id)) for site in feeder.installed_sites]
-    kind: ConstraintKind = "branch" if branch else IMPORT
-    return Constraint(
-        constraint_name(kind, branch_id),
-        kind,
-        branch_id,
-        parent=constraint_name(IMPORT, branch.parent_id) if branch else "",
-        members=summed_under(feeder, branch_id),
-        covered=np.array(covered, bool),
-        nominal_kw=part.cap_kw,
-        steered_kw=bounds.battery_kw,
-        possible=_possible_draw(part),
-        sums=FarmsSum(part, bounds),
-        sold_kw=sold_kw.tolist(),
-        allowance_kw=allowance_kw.tolist(),
-    )
-
-
-def _possible_draw(feeder: Feeder) -> Bounded:
-    """What a feeder can draw at all: its sites' connections, or if more, what any feeder can carry."""
-    sites_kw = np.array(feeder.connections_kw, float)
-    import_kw, export_kw = np.maximum((1 + feeder.losses) * sites_kw, MOST_DRAW * feeder.cap_kw).tolist()
-    return Bounded(-export_kw, import_kw)
+    imports, exports = [], []
+    for branch in None, *feeder.summed_branches:
+        bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
+        part, at = (feeder.summed_on(branch), branch.branch_id) if branch else (feeder, "")
+        kind: ConstraintKind = "branch" if branch else IMPORT
+        own = Constraint(
+            constraint_name(kind, at),
+            kind,
+            at,
+            parent=constraint_name(IMPORT, branch.parent_id) if branch else "",
+            members=summed_under(feeder, at),
+            covered=np.array(
+                [at in ("", *feeder.tree.path(s.branch_id)) for s in feeder.installed_sites], bool
+            ),
+            nominal_kw=part.cap_kw,
+            steered_kw=bounds.battery_kw,
+            sums=FarmsSum(part, bounds),
+            sold_kw=sold_kw.tolist(),
+            allowance_kw=allowance_kw.tolist(),
+        )
+        imports.append(own)
+        if (cap_kw := (branch or feeder).export_cap_kw) is not None:
+            own = own._replace(name=constraint_name(EXPORT, at), kind=EXPORT, nominal_kw=cap_kw)
+            exporters = None if branch else Exporters(feeder, load_state(merge_state))
+            exports.append(
+                own._replace(exporters=exporters, steered_kw=exporters.steered_kw) if exporters else own
+            )
+    return imports + exports
 
 
 def slot_at(now_s: float) -> int:

@@ -68,14 +68,12 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         self.means.note(now_s, flow, cap_kw, possible, clock.is_witnessed)
         if self.backfilled.intervals:
             self._note_backfilled(now_s, flow, cap_kw, possible)
-        over_s, heading_over_s = (
-            self._lasted_s(now_s, self.over_s),
-            self._lasted_s(now_s, self.heading_over_s),
-        )
+        over_s = self._lasted_s(now_s, self.over_s)
         doubt_kw = 0.0 if over_s >= LONG_OVER_S["farms"] else flow.carried_kw  # A doubt ends no alarm.
         running = self._running_mean(now_s, flow, cap_kw)
         self.over_s = over_s if flow.sure_kw - doubt_kw > cap_kw else None
-        self.heading_over_s = heading_over_s if running and running.is_heading_over else None
+        is_heading_over = running and running.is_heading_over
+        self.heading_over_s = self._lasted_s(now_s, self.heading_over_s) if is_heading_over else None
         self.read_s, self._has_no_sum = now_s, False
 
     def backfill(self, intervals: Intervals) -> None:

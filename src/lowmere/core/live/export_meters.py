@@ -37,9 +37,8 @@ class SignDispute(Struct, omit_defaults=True):
         """The reading that curtailment must leave room for. The caps are on import and on export."""
         (import_cap_kw, export_cap_kw), gap_kw = caps_kw, reading.kw - reading.lowest_kw
         is_mirrored = reading.lowest_kw < 0 and abs(reading.kw + reading.lowest_kw) < CLEAR_RISE * gap_kw
-        self.exports_until_s = min(
-            self.exports_until_s, now_s + response_s + TRIAL_S
-        )  # if the clock went back
+        trial_ends_s = now_s + response_s + TRIAL_S
+        self.exports_until_s = min(self.exports_until_s, trial_ends_s)  # if the clock went back
         if now_s < self.exports_until_s:
             is_shown = -reading.lowest_kw <= export_cap_kw and reading.lowest_kw < 0
             self.tried_at_kw = math.inf if is_shown else self.tried_at_kw
@@ -51,12 +50,8 @@ class SignDispute(Struct, omit_defaults=True):
             is_shown = is_over and is_mirrored and gap_kw > self.least_gap_kw + CLEAR_RISE * import_cap_kw
             self.tried_at_kw = gap_kw + CLEAR_RISE * import_cap_kw if is_shown else math.inf
         if is_shown:
-            self.least_gap_kw, self.exports_until_s = math.inf, now_s + response_s + TRIAL_S
-        return reading.lowest_kw if self.is_export(now_s) else reading.kw
-
-    def is_export(self, now_s: float) -> bool:
-        """Whether released solar has lately made both readings grow."""
-        return now_s < self.exports_until_s
+            self.least_gap_kw, self.exports_until_s = math.inf, trial_ends_s
+        return reading.lowest_kw if now_s < self.exports_until_s else reading.kw
 
 
 class UnlistedExport(Struct, omit_defaults=True):

@@ -44,15 +44,15 @@ class FarmsSum:
         self._covers_lies = feeder.guard == "connection"  # and not only a meter that reads nothing
         whole = Ranges.of_draws(bounds.floor_kw - bounds.lifted_kw, bounds.import_kw)
         self._lowest_kw = whole.low_kw.astype(float)
-        self._uninstalled_export_kw = sum(
-            site.connection_kw[1] for site in feeder.sites if not site.installed
-        )
+        self._uninstalled_export_kw = sum(s.connection_kw[1] for s in feeder.sites if not s.installed)
         self._carried_kw = np.minimum(bounds.peak_kw + bounds.battery_kw, bounds.import_kw)
         self._beyond_kw = most_beyond_kw(bounds, feeder)
         self._most_absent_kw = bounds.import_kw + bounds.beyond_kw
         self._reserved: tuple[tuple[int, bytes], dict[str, float], Floats] | None = None  # It seldom changes.
         connections_kw = feeder.connections_kw[0] + float(bounds.beyond_kw.sum())
         self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+        both_kw = [max((1 + feeder.losses) * kw, MOST_DRAW * feeder.cap_kw) for kw in feeder.connections_kw]
+        self.possible = Bounded(-both_kw[1], both_kw[0])  # its connections, or what any feeder can carry
 
     def worst_draw(self, slot: int) -> WorstDraw:
         """With every farm absent. A surge is at their connections, or at what any feeder can carry."""
@@ -128,10 +128,8 @@ class FarmsSum:
         reserves_kw["absent_kw"] -= least_kw  # An absent farm's last report may still be in the total.
         reserves_kw["live_grants_kw"] = granted_kw
         reserves_kw["beyond_listings_kw"] = told_beyond_kw(self._beyond_kw, reading)
-        doubted = reading.is_doubted
-        reserves_kw["doubted_kw"] = (
-            0.0 if doubted is None else float(self.bounds.usual_kw[doubted, slot].sum())
-        )
+        doubted = slice(0) if reading.is_doubted is None else reading.is_doubted
+        reserves_kw["doubted_kw"] = float(self.bounds.usual_kw[doubted, slot].sum())
         reserves_kw = {name: with_losses * kw for name, kw in reserves_kw.items()}
         reserve_kw = sum(reserves_kw.values())
         reserves_kw["meter_excess_kw"] = max(reading.total_kw + excess_kw - draw_kw - reserve_kw, 0.0)

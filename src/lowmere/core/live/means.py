@@ -167,19 +167,11 @@ class IntervalMeans(Struct, omit_defaults=True):
             between, unreserved_kw = _between(last, flow), (last.unreserved_kw + flow.unreserved_kw) / 2
             interval = int(from_s // INTERVAL_S)
             turn_s = min((interval + 1) * INTERVAL_S, now_s)
-            stepped_s = max(
-                turn_s - (from_s // CAP_STEP_S + 1) * CAP_STEP_S, 0.0
-            )  # under the next step's cap
-            first = MeasuredInterval(
-                turn_s - from_s,
-                last.kw,
-                self.last_cap_kw + (cap_kw - self.last_cap_kw) * stepped_s / (turn_s - from_s),
-                *between,
-                *possible,
-                last.untold_kw,
-                unreserved_kw,
-                last.lifted_kw,
-                float(not is_witnessed),
+            stepped_s = max(turn_s - (from_s // CAP_STEP_S + 1) * CAP_STEP_S, 0.0)  # under the next cap
+            mean_cap_kw = self.last_cap_kw + (cap_kw - self.last_cap_kw) * stepped_s / (turn_s - from_s)
+            doubts = last.untold_kw, unreserved_kw, last.lifted_kw, float(not is_witnessed)
+            first = MeasuredInterval._make(
+                [turn_s - from_s, last.kw, mean_cap_kw, *between, *possible, *doubts]
             )
             self.add(interval, first)
             if turn_s < now_s:

@@ -1,7 +1,7 @@
 """A feeder's meters together: which reading to steer by, whether awards may be released, and the alarms."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -148,31 +148,20 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
 
     def look(self, now_s: float) -> MeterReading | None:
         """The reading as of now; None if no meter has a usable one."""
-        times_s, figures_kw, lower_kw, frozen_kw = [], [], math.inf, -math.inf
-        unused_kw = []
+        by_fault = defaultdict[MeterFault | None, list[FeederMeterMonitor]](list)
         for monitor in self.monitors.values():
-            if (fault := monitor.fault(now_s)) is None:
-                monitor.sound_s = now_s
-            elif fault == "lower":
-                lower_kw = min(lower_kw, monitor.kw)
-            else:
-                frozen_kw = max(frozen_kw, monitor.kw) if fault == "frozen" else frozen_kw
-                unused_kw += [monitor.kw] * (fault in BY_COMPARISON)
-                continue
-            times_s.append(monitor.measured_s)
-            figures_kw.append(monitor.kw)
+            by_fault[monitor.fault(now_s)].append(monitor)
+        for monitor in by_fault[None]:
+            monitor.sound_s = now_s
         self.reading = None
-        if times_s:
-            kw = max(figures_kw)
+        if used := by_fault[None] + by_fault["lower"]:
+            times_s, used_kw = [each.measured_s for each in used], [each.kw for each in used]
+            fresh_kw = [each.kw for each in used + by_fault["frozen"] + by_fault["higher"]]
+            disputed_kw = max((max(used_kw) - each.kw for each in by_fault["lower"]), default=0.0)
+            frozen_kw = max((each.kw for each in by_fault["frozen"]), default=-math.inf)
+            figures = max(used_kw), disputed_kw, len(used), frozen_kw, min(used_kw)
             self.reading = MeterReading(
-                min(times_s),
-                max(times_s),
-                kw,
-                max(kw - lower_kw, 0.0),
-                len(times_s),
-                frozen_kw,
-                min(figures_kw),
-                Bounded(min(figures_kw + unused_kw), max(figures_kw + unused_kw)),
+                min(times_s), max(times_s), *figures, Bounded(min(fresh_kw), max(fresh_kw))
             )
         return self.reading
 
@@ -182,11 +171,8 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         """What the regulator makes of the reading; None if there is none."""
         if not (reading := self.look(now_s)):
             return None
-        check, error_kw, taken_s = (
-            self.gain_check,
-            METER_ERROR * cap_kw,
-            reading.oldest_s - self.lag.allowed_s,
-        )
+        check, error_kw = self.gain_check, METER_ERROR * cap_kw
+        taken_s = reading.oldest_s - self.lag.allowed_s
         steering_kw = ledger.unseen_kw(taken_s, response_s + rounding_s(now_s, taken_s)), ledger.total_kw
         # A meter that seems frozen may be the sound one, on a steady flow. Small steps soon show that.
         if constraint.side < 0:  # The meters' own error, and any low gain, are reserved for.

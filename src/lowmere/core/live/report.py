@@ -1,6 +1,6 @@
 """What the operator is shown of the live loop: each constraint's status, the last signal, and the alarms."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -102,12 +102,11 @@ class Report(NamedTuple):
             found += summed.export_alarms()
         return [on_branch(branch_id, each) for each in found] if branch_id else found
 
-    def _missing_sums(self) -> Iterator[Alarm]:
+    def _missing_sums(self) -> list[Alarm]:
         text = "the live sum gives no reading, so farms keep to their fallback allowances"
-        for each in () if self.is_metered else self.constraints:
-            summed, notice = self.state.sums[each.branch_id], Alarm(AlarmKind.NO_LIVE_SUM, text)
-            if summed.silence_s(self.now_s, self.began_s) >= NO_SUM_AFTER_S and each.members.any():
-                if not each.branch_id:
-                    yield notice
-                    return
-                yield from [on_branch(each.branch_id, notice)] * (each.side > 0)
+        notice, sums = Alarm(AlarmKind.NO_LIVE_SUM, text), self.state.sums
+        summed = (each.branch_id for each in self.constraints if each.side > 0 and each.members.any())
+        silent = [at for at in summed if sums[at].silence_s(self.now_s, self.began_s) >= NO_SUM_AFTER_S]
+        return (
+            [] if self.is_metered else [notice] if "" in silent else [on_branch(at, notice) for at in silent]
+        )

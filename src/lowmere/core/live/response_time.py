@@ -1,6 +1,7 @@
 """The response time that a feeder's regulator allows for, from those that its farms report."""
 
 from collections.abc import Mapping
+from itertools import accumulate
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.site import Feeder
@@ -18,61 +19,53 @@ class ResponseTimes:
     """
 
     def __init__(self) -> None:
-        self._set_s = 0.0
-        self._battery_kw: dict[str, float] = {}
-        self._reports: dict[str, int | None] = {}
-        self._measured_s: float | None = None
-        self._slowest_s = 0.0  # worked out with it
+        self._feeder, self._reports = Feeder("", 0.0, (), response_s=0.0), dict[str, int | None]()
+        self._measured: tuple[float, float] | None = None  # until either of those changes
 
     def begin(self, feeder: Feeder) -> None:
         """Take up a round's roster, and the operator's `response_s`."""
-        self._set_s, self._measured_s = feeder.response_s, None
-        self._battery_kw = {site.site_id: site.battery.kw for site in feeder.sites}
+        self._feeder, self._measured = feeder, None
 
     def report(self, site_id: str, response_s: int | None) -> None:
         """Take a farm's report."""
         if self._reports.get(site_id, -1) != response_s:
-            self._reports[site_id], self._measured_s = response_s, None
+            self._reports[site_id], self._measured = response_s, None
 
     def inherit(self, reports: Mapping[str, int | None]) -> None:
         """Take the last owner's reports, for the farms that have sent this one none."""
-        self._reports, self._measured_s = dict(reports) | self._reports, None
+        self._reports, self._measured = dict(reports) | self._reports, None
 
     @property
     def allowed_s(self) -> float:
         """What the regulator goes by: at least the operator's setting."""
-        return max(self._set_s, self._worked_out())
+        return max(self._feeder.response_s, self._longest_s()[0])
 
     @property
     def beyond_allowed_s(self) -> float:
         """By how much the slowest battery is slower than that. It only prolongs missing farms' reserve."""
-        allowed_s = self.allowed_s
-        return max(self._slowest_s - allowed_s, 0.0)
+        return max(self._longest_s()[1] - self.allowed_s, 0.0)
 
     def notices(self) -> tuple[Alarm, ...]:
         """A notice, if the batteries that have answered are much slower than the operator has set."""
-        if (measured_s := self._worked_out()) < self._set_s + SLOW_BY_S:
+        if self.allowed_s < self._feeder.response_s + SLOW_BY_S:
             return ()
         text = (
-            f"batteries take up to {measured_s:g} s to answer a command, "
-            f"where `response_s` is {self._set_s:g} s. "
+            f"batteries take up to {self.allowed_s:g} s to answer a command, "
+            f"where `response_s` is {self._feeder.response_s:g} s. "
             "The live signal allows for that, so it fills the room and takes it back more slowly"
         )
         return (Alarm(AlarmKind.BATTERIES_SLOW, text),)
 
-    def _worked_out(self) -> float:
-        if self._measured_s is None:
-            reports = ((self._reports.get(site_id), kw) for site_id, kw in self._battery_kw.items())
-            answered = [(float(each), kw) for each, kw in reports if each]
-            self._measured_s, self._slowest_s = _all_but_the_slowest(answered), max(answered, default=(0,))[0]
-        return self._measured_s
-
-
-def _all_but_the_slowest(batteries: list[tuple[float, float]]) -> float:
-    """The longest response time once the slowest are left out. Each battery is its seconds and its kW."""
-    spare_kw = SLOW_BATTERIES * sum(kw for _, kw in batteries)
-    for rank, (response_s, kw) in enumerate(sorted(batteries, reverse=True)):
-        spare_kw -= kw
-        if rank and spare_kw < 0:
-            return float(response_s)
-    return 0.0
+    def _longest_s(self) -> tuple[float, float]:
+        """The longest response time once the slowest batteries are left out, and the longest of all."""
+        if self._measured is None:
+            reports = ((self._reports.get(site.site_id), site.battery.kw) for site in self._feeder.sites)
+            answered = sorted(((float(seconds), kw) for seconds, kw in reports if seconds), reverse=True)
+            slower_kw = list(accumulate(kw for _, kw in answered))
+            kept = (
+                s
+                for (s, _), kw in zip(answered[1:], slower_kw[1:], strict=True)
+                if kw > SLOW_BATTERIES * slower_kw[-1]
+            )
+            self._measured = next(kept, 0.0), answered[0][0] if answered else 0.0
+        return self._measured
