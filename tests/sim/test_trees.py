@@ -10,8 +10,9 @@ from lowmere.core.grid.site import Branch
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.folder import HISTORY, read_fleet, write_fleet
 from tests.cluster.runs import simulate
-from tests.limits.trees import with_tree
-from tests.sim.test_constraints import events, like_farms, study, sunny
+from tests.limits.trees import random_tree, with_tree
+from tests.seeding import drawn
+from tests.sim.test_constraints import FARMS, events, like_farms, study, sunny
 from tests.timed_caps.test_runs import DURING, capped, draw_kw
 
 POLE_KW, MILL_KW, SPUR_KW = 170.0, 420.0, 720.0
@@ -92,3 +93,29 @@ def test_a_simulation_holds_a_tree_while_its_owner_is_killed_and_is_verified(tmp
     assert 0.6 < pole < 1 and 0.7 < mill < 1 and draw_kw(run)[POLE, DURING].sum(0).max() <= 100
     report = verify_run(run.path, run.fleet, 1)
     assert (report.examples, +report.gaps) == ({}, {})
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_no_cap_of_a_random_tree_is_breached_either_way_through_faults_and_a_sudden_cut(tmp_path, seed):
+    rng, fleet = np.random.default_rng(drawn(seed)), like_farms()
+    fleet.solar_kw[:, HISTORY + 12 :] = 140 * rng.uniform(0.9, 1, (FARMS, 1))
+    tree, feeder = random_tree(rng, 5, FARMS), fleet.feeders[0]
+    branches = tuple(
+        replace(each, cap_kw=70 + each.cap_kw * rng.uniform(0.3, 0.5), export_cap_kw=each.cap_kw / 4)
+        for each in tree.branches
+    )
+    sites = (
+        replace(s, branch_id=at.branch_id, share_kw=20.0)
+        for s, at in zip(feeder.sites, tree.sites, strict=True)
+    )
+    feeder = replace(feeder, sites=tuple(sites), branches=branches)
+    cuts = [(0.7 * each.cap_kw, {"branch_id": each.branch_id}) for each in branches[:2]]
+    fleet = capped(dataclasses.replace(fleet, feeders=(feeder,)), *cuts, announced=DURING.start)
+    cut_off = {"round": 3, "do": "cut_off", "sites": 0.15, "rounds": 2}
+    run = study(fleet, tmp_path, {"seed": seed, "sites": {"late": 0.05}, "events": [cut_off]})
+    assert run.manifest["summary"]["breaches"] == 0
+    found = run.manifest["summary"]["other_peaks"]
+    assert all(
+        max(kw for name, kw in found.items() if name.startswith(kind)) > 0.5 for kind in ("branch", "export")
+    )
