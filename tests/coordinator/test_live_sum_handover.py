@@ -110,6 +110,7 @@ def test_a_sum_that_its_owner_has_not_timed_gives_its_cut_but_no_increment(is_ti
     loop = SimpleNamespace(
         site_ids=SITES,
         is_metered=False,
+        constraints=[None],
         read_sum=lambda *_: None,
         decisions=lambda now_s, connected: [(connected, decision)],
     )
