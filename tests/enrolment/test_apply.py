@@ -234,7 +234,7 @@ def test_applying_the_old_rosters_gives_back_a_share_that_was_lowered_in_vain(co
     coop = coop_of(NORTH)
     coop.apply(feeder("north", 100, farm("a", 20.0), farm("b", 80.0)))
     assert coop.register("north").as_told("a").share_kw == 20
-    coop.apply(NORTH)
+    assert "have their own again" in coop.apply(NORTH).notes[0]
     assert coop.register("north").as_told("a").share_kw == 50 and not coop.register("north").holders(NOW_S)
 
 
@@ -301,6 +301,27 @@ def test_a_change_that_came_after_the_dry_run_is_not_undone(coop_of):
 def test_the_api_refuses_what_the_reader_of_the_files_would(coop_of, roster, why):
     with pytest.raises(UserError, match=why):
         coop_of(NORTH).ask("POST", "rosters", NewRosters([[NewRoster("east", roster)]]))
+
+
+def test_the_summed_peak_of_uninstalled_sites_rises_with_a_new_one_unless_the_file_states_it(
+    coop_of, tmp_path
+):
+    north = feeder("north", 100, farm("a", installed=False), uninstalled_peak_kw=30.0)
+    coop, grown = coop_of(north), replace(north, sites=(*north.sites, farm("b", installed=False)))
+    with pytest.raises(UserError, match="uninstalled_peak_kw: found 30, as before"):
+        coop.apply(grown)
+    (folder := coop.folder(grown)).joinpath("feeders.csv").write_text("feeder_id,cap_kw\nnorth,100\n")
+    apply(coop, folder)
+    assert coop.rosters()["north"].uninstalled_peak_kw == 30 + 70
+
+
+def test_a_farm_under_a_branch_that_gets_another_parent_is_said_to_leave_the_old_one(coop_of):
+    nested = replace(MILL, branches=(Branch("mill", 100.0, parent_id="spur"), Branch("spur", 300.0)))
+    nested = replace(nested, sites=tuple(replace(s, branch_id=s.branch_id or "spur") for s in MILL.sites))
+    done = coop_of(nested).apply(replace(nested, branches=(Branch("mill", 100.0), Branch("spur", 300.0))))
+    grave = {each.name: each.details for each in done.differences if each.needs_consent}
+    assert grave == {f"m{number}": "no longer under the caps of branch spur" for number in range(9)}
+    assert "go to their shares" in done.notes[0]
 
 
 def random_rosters(rng: random.Random) -> list[Feeder]:

@@ -30,6 +30,8 @@ async def test_a_farm_moves_to_a_feeder_that_makes_room_for_it_and_its_old_feede
     rows = [row.replace("new-1,new,50,", "new-1,new,20,") for row in rows if not row.startswith("old-2")]
     (rosters / "sites.csv").write_text("".join([header, *rows]))
 
+    await until(lambda: coop.ask("rounds", "old"))
+    last_round = coop.ask("rounds", "old")[0]["round"]
     refused = coop.run("apply", "rosters")
     assert refused.returncode == 2 and "! move farm old-1 to new" in refused.stderr
     async with coop.running(moving) as mover, coop.running(staying) as stayer:
@@ -52,6 +54,11 @@ async def test_a_farm_moves_to_a_feeder_that_makes_room_for_it_and_its_old_feede
     async with coop.running(moved) as mover:
         assert (mover.machine.trust.outcome.feeder_id, mover.machine.site.share_kw) == ("new", 30)
         await until(lambda: not coop.farms("new")["old-1"]["held_kw"])
+
+    coop.ask("feeders", "add", "old", 100)  # It goes on from its history, and so uses no round twice (P1).
+    rounds = [each["round"] for each in coop.ask("rounds", "old", "--last=1000")]
+    await until(lambda: coop.ask("rounds", "old")[0]["round"] > rounds[0])
+    assert not coop.farms("old") and rounds[-1] <= last_round
 
 
 @contextlib.contextmanager

@@ -196,6 +196,7 @@ def _line(farm: dict[str, Any]) -> str:
     line += "" if farm["installed"] else "  (not installed)"
     line += "  (reports beyond that are overruled)" if farm["overruled"] else ""
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
+    line += "" if farm["asked_kw"] is None else "  (keeps to {asked_kw:g} kW until `apply` is run again)"
     line += "  (yet to rotate its keys)" if farm["must_rotate"] else ""
     line += "  (has a token until {invited_until})" if farm["invited_until"] else ""
     line += "  software {software}" if farm["software"] else ""

@@ -3,6 +3,7 @@
 import itertools
 import re
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,6 +21,7 @@ Timing = Annotated[
     typer.Option(help="A timing in seconds: see the settings reference. By default it follows --round-s."),
 ]
 
+MOST_REMARKS = 20  # of each kind
 NEXT = """\
 Wrote {folder}, for {farms} farm(s) on {feeders} feeder(s). Next:
   1. Keep a safe copy of all of {folder}: it can't be made again. Keep {folder}/keys off the replicas.
@@ -121,19 +123,19 @@ def init(
         f", and UDP too from {each.farm_port}"
         for each in servers
     )
-    warnings = "".join(
+    warnings = _first_few(
         f"\nWarning: feeder {each.feeder_id} has {len(each.installed_sites)} farm(s), and publishes nothing "
         f"until {MIN_SUM} are running. Add more with `lowmere farms add`."
         for each in rosters
         if len(each.installed_sites) < MIN_SUM
     )
-    warnings += "".join(
+    warnings += _first_few(
         f"\nFeeder {each.feeder_id} has sites that are not installed, and no uninstalled_peak_kw. Their "
         f"connections' sum of {each.uninstalled_kw:g} kW stands for it: see `lowmere feeders set-check`."
         for each in rosters
         if each.uninstalled_peak_kw is None and each.uninstalled_kw
     )
-    warnings += "".join(
+    warnings += _first_few(
         f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for "
         + (
             f"its meter.\nNote that {ONE_METER_NOTE}."
@@ -144,11 +146,11 @@ def init(
         if each.metered
     )
     unseen = {each.feeder_id: room for each in rosters if (room := unseen_room(each))}
-    warnings += "".join(
+    warnings += _first_few(
         f"\nFeeder {feeder_id} is steered by its farms' summed draw. Its reserves take {room.in_words()}."
         for feeder_id, room in unseen.items()
     )
-    warnings += "".join(
+    warnings += _first_few(
         f"\nBranch {branch.branch_id} of {each.feeder_id} has a cap of {branch.cap_kw:g} kW, "
         f"of which its reserves take up to {room_taken(each.summed_on(branch)).total_kw:.0f} kW."
         for each in rosters
@@ -158,7 +160,7 @@ def init(
         warnings += (
             f"\n{unsummed} branch(es) have no sum, so their farms charge only into what their peaks leave."
         )
-    warnings += "".join(
+    warnings += _first_few(
         f"\nFeeder {each.feeder_id} may export {each.export_cap_kw:g} kW. With no live signal, its farms "
         f"keep to {share:.0%} of their export_kw, so their drivers must be able to limit solar."
         for each in rosters
@@ -184,6 +186,13 @@ def init(
         json,
         NEXT.format(folder=folder, farms=len(site_ids), feeders=len(rosters), replicas=places) + warnings,
     )
+
+
+def _first_few(remarks: Iterable[str]) -> str:
+    """Remarks of one kind, each of which begins with a newline."""
+    every = list(remarks)
+    more = f"\nThe like holds for {len(every) - MOST_REMARKS:,} more." * (len(every) > MOST_REMARKS)
+    return "".join(every[:MOST_REMARKS]) + more
 
 
 def _servers(replicas: list[str], workers: int) -> list["Server"]:

@@ -1,9 +1,10 @@
 """Making a co-op match a folder of rosters, and writing that folder."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -24,7 +25,6 @@ from lowmere.replica.answers.rosters import (
 )
 
 Progress = Callable[[int, int], object]  # is given how many feeders are done, and of how many
-Group = list[NewRoster]  # Feeders that exchange farms change together.
 LOOK_S = 0.5
 
 
@@ -44,6 +44,13 @@ class Applied(Struct, frozen=True):
     notes: list[str]
     # The feeders that stay as they are until farms have confirmed lower shares, and those farms.
     waiting: dict[str, list[str]]
+
+
+class _Group(NamedTuple):
+    """Feeders that change together, since they exchange farms."""
+
+    rosters: list[NewRoster]
+    farms: int  # before or after, whichever is more
 
 
 def export(connection: Connection, folder: Path) -> Exported:
@@ -81,7 +88,12 @@ def apply(
         raise UserError(
             f"this needs your consent, so nothing was changed: {summary(grave)}. First: {grave[0]}"
         )
-    sending = _Sending(connection, f"rosters?insist={str(insist).lower()}", progress, sum(map(len, groups)))
+    sending = _Sending(
+        connection,
+        f"rosters?insist={str(insist).lower()}",
+        progress,
+        sum(len(each.rosters) for each in groups),
+    )
     try:
         left, until_s = sending.send(groups), time.monotonic() + wait_s
         while left and time.monotonic() < until_s:
@@ -110,7 +122,7 @@ def read_stored(connection: Connection) -> dict[str, StoredRoster]:
         edition = page.edition
 
 
-def _groups(stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> list[Group]:
+def _groups(stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> list[_Group]:
     """The feeders that must change, with those that exchange farms together."""
     together = {
         name: [name]
@@ -125,34 +137,31 @@ def _groups(stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> 
             ]:
                 together[name] += other
                 together.update(dict.fromkeys(other, together[name]))
-    groups = [
-        [
-            NewRoster(name, after.get(name), stored[name].digest if name in stored else "")
-            for name in sorted(names)
-        ]
-        for first, names in together.items()
-        if first == names[0]
+    return [_group(sorted(names), stored, after) for first, names in together.items() if first == names[0]]
+
+
+def _group(names: Sequence[str], stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> _Group:
+    farms = sum(len(after[name].sites) for name in names if name in after)
+    if farms > MOST_FARMS:
+        raise UserError(
+            f"{len(names)} feeder(s) with {farms:,} farms, from {names[0]} on, would change in one write; "
+            f"expected at most {MOST_FARMS:,}. Moves tie feeders together, so move fewer farms at a time"
+        )
+    rosters = [
+        NewRoster(name, after.get(name), stored[name].digest if name in stored else "") for name in names
     ]
+    return _Group(
+        rosters, max(farms, sum(len(stored[name].roster.sites) for name in names if name in stored))
+    )
+
+
+def _batches(groups: Sequence[_Group]) -> Iterator[list[_Group]]:
+    batch, farms, feeders = list[_Group](), 0, 0
     for group in groups:
-        if (farms := _farms(group)) > MOST_FARMS:
-            raise UserError(
-                f"moves tie {len(group)} feeder(s) with {farms:,} farms into one change, from "
-                f"{group[0].feeder_id} on; expected at most {MOST_FARMS:,}. Move fewer farms at a time"
-            )
-    return groups
-
-
-def _farms(group: Iterable[NewRoster]) -> int:
-    return sum(len(each.roster.sites) for each in group if each.roster)
-
-
-def _batches(groups: Sequence[Group]) -> Iterator[list[Group]]:
-    batch, farms, feeders = list[Group](), 0, 0
-    for group in groups:
-        farms, feeders = farms + _farms(group), feeders + len(group)
+        farms, feeders = farms + group.farms, feeders + len(group.rosters)
         if batch and (farms > PAGE_FARMS or feeders > PAGE_FEEDERS):
             yield batch
-            batch, farms, feeders = [], _farms(group), len(group)
+            batch, farms, feeders = [], group.farms, len(group.rosters)
         batch.append(group)
     if batch:
         yield batch
@@ -170,17 +179,19 @@ class _Sending:
     notes: list[str] = field(default_factory=list)
     waiting: dict[str, list[str]] = field(default_factory=dict)
 
-    def send(self, groups: Sequence[Group]) -> list[Group]:
+    def send(self, groups: Sequence[_Group]) -> list[_Group]:
         """Returns those that wait for farms to confirm lower shares."""
         left, self.waiting = [], {}
         for batch in _batches(groups):
-            results = self.connection.ask("POST", self.path, NewRosters(batch), into=list[GroupResult])
+            results = self.connection.ask(
+                "POST", self.path, NewRosters([each.rosters for each in batch]), into=list[GroupResult]
+            )
             for group, result in zip(batch, results, strict=True):
                 self.notes += result.notes
                 if result.is_made:
-                    self.done += len(group)
+                    self.done += len(group.rosters)
                 else:
                     left.append(group)
-                    self.waiting |= {each.feeder_id: result.waits_for for each in group}
+                    self.waiting |= {each.feeder_id: result.waits_for for each in group.rosters}
             self.progress(self.done, self.total)
         return left

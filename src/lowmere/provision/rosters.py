@@ -1,6 +1,7 @@
 """feeders.csv, sites.csv and branches.csv. A server's install can read them, with no pyarrow."""
 
 import re
+import unicodedata
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, get_args
@@ -234,9 +235,13 @@ def known_feeder(row: cells.Row, caps_kw: Collection[str]) -> str:
     feeder_id = row.cells["feeder_id"]
     if feeder_id in caps_kw:
         return feeder_id
-    if len(alike := [each for each in caps_kw if each.casefold() == feeder_id.casefold()]) != 1:
+    if len(alike := [each for each in caps_kw if _folded(each) == _folded(feeder_id)]) != 1:
         raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
     return alike[0]
+
+
+def _folded(name: str) -> str:
+    return unicodedata.normalize("NFC", name).casefold()
 
 
 def _flag(text: str) -> bool:

@@ -103,6 +103,12 @@ def roster_doubts(
     """
     doubts = _feeder_doubts(feeder) or (list(new_cap_doubts(feeder.cap_kw, was.cap_kw)) if was else [])
     yield from (("feeder", feeder.feeder_id, each) for each in _new(doubts, was, feeder, _feeder_doubts))
+    peak_kw = feeder.uninstalled_peak_kw
+    if was and peak_kw == was.uninstalled_peak_kw != (most_kw := uninstalled_peak_after(was, feeder.sites)):
+        sentence = (
+            f"found {peak_kw:g}, as before; expected up to {most_kw:g}, since more sites are not installed."
+        )
+        yield "feeder", feeder.feeder_id, Doubt("uninstalled_peak_kw", sentence)
     for branch in feeder.branches:
         old = next((each for each in was.branches if each == branch), None) if was else None
         accepted = set(branch_doubts(was, old)) if was and old else set()

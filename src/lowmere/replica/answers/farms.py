@@ -41,3 +41,4 @@ class ListedFarm(FarmRow, frozen=True, kw_only=True):
     software: str | None = None  # as it last reported; null if it never has
     faults: tuple[str, ...] = ()  # likewise
     overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
+    asked_kw: float | None = None  # a lower share that it keeps to, for an `apply` that has yet to finish

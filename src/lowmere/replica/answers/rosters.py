@@ -8,7 +8,7 @@ from lowmere.core.grid.site import Feeder
 
 PATH = "/api/v1/rosters"
 PAGE_FARMS, PAGE_FEEDERS = 10_000, 100  # in one answer, or one request, unless moves tie more together
-MOST_FARMS = 30_000  # on the feeders of one request, whose rosters and registers are stored in one write
+MOST_FARMS = 20_000  # on the feeders of one request, whose rosters and registers are stored in one write
 
 
 class StoredRoster(Struct, frozen=True):

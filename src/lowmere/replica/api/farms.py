@@ -284,6 +284,7 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),
         must_rotate=enrolment.must_rotate and not enrolment.revoked,
+        asked_kw=enrolment.asked_kw,
         overruled=site_id in register.feeder.overruled,
     )
 

@@ -155,6 +155,9 @@ async def _prepare(
             arrivals.caps
         )
         text += f" Caps whose targets have gone are cancelled: {caps_in_words(lost)}." * bool(lost)
+        was = stored[feeder_id].register
+        if back := [each for each in was.asked_kw if register.sites.get(each) == was.sites.get(each)]:
+            text += f" {len(back)} farm(s) that kept to lower shares have their own again."
         if text := text + change.fallback + change.warning:
             group.notes.append(f"Feeder {feeder_id}:{text}")
     for keys in map(layout.FeederKeys, sorted(before.keys() - after.keys())):
