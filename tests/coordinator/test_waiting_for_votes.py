@@ -73,7 +73,7 @@ async def test_an_owner_that_waits_for_votes_reads_once_a_second_and_at_once_for
     async with in_background(*counts):
         assert await reads_in(3) < 10 * feeders
         assert await reads_in(10) == 10 * feeders
-        logs[FEEDER_IDS[0]].has_new_votes.set()
+        logs[FEEDER_IDS[0]].votes.note_vote()
         assert await reads_in(0.001) == 1
 
 

@@ -53,7 +53,9 @@ REPLAYING = provocation(
 )
 # A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.
 STAYING = provocation("replica/worker/process.py", "if self._view and _now_s() - self._view_got", "return")
-RELAY_STAYING = provocation("replica/relay/process.py", "return is_in_minority and all(", "return False")
+RELAY_STAYING = provocation(
+    "replica/relay/process.py", "return self._is_in_minority() and all(", "return False"
+)
 # The lockstep moves only the newest owner, but real time would not stop for the one that it replaced.
 TICKING_ON = provocation(
     "lab/cluster/lockstep.py",

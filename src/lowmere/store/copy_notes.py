@@ -6,7 +6,7 @@ A change or an outcome waits for most copies, so that any quorum that comes back
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 
 from msgspec import Struct
 
@@ -72,11 +72,14 @@ class _NoteWatch:
     """One watch on the notes, for all who wait on one client. Their reads then share a request too."""
 
     def __init__(self, client: Client) -> None:
+        self.users = 0
         self.waiters: dict[asyncio.Event, Callable[[dict[str, CopyNote]], bool]] = {}
         self.notes: dict[str, Item] = {}  # by key, as last read or watched. No other voter confirms a watch.
         self.task = asyncio.create_task(keep_watching(client, under(layout.COPIES), self._wake))
 
     def _wake(self, notes: list[Item]) -> None:
+        if not notes:  # It may now be another store, with lower revisions.
+            self.notes.clear()
         self.take(notes)
         for has_news, is_enough in self.waiters.items():
             if not notes or is_enough(fresh_notes(list(self.notes.values()))):
@@ -88,14 +91,27 @@ class _NoteWatch:
                 self.notes[each.key] = each
 
 
-_watches: dict[Client, _NoteWatch] = {}  # while anyone waits
+_watches: dict[Client, _NoteWatch] = {}  # while they have users
+
+
+@contextlib.contextmanager
+def watching_notes(client: Client) -> Iterator[_NoteWatch]:
+    """Keeps the client's watch on the notes open. Each new one costs a TLS handshake."""
+    watch = _watches[client] = _watches.get(client) or _NoteWatch(client)
+    watch.users += 1
+    try:
+        yield watch
+    finally:
+        watch.users -= 1
+        if not watch.users:
+            _watches.pop(client).task.cancel()
 
 
 async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> None:
     """Reads the notes at once, and again whenever the watch says that they are enough, until they are."""
-    watch = _watches[client] = _watches.get(client) or _NoteWatch(client)
-    watch.waiters[has_news := asyncio.Event()] = is_enough
-    try:
+    with watching_notes(client) as watch, contextlib.ExitStack() as stack:
+        watch.waiters[has_news := asyncio.Event()] = is_enough
+        stack.callback(watch.waiters.pop, has_news)
         while True:
             has_news.clear()
             (notes,) = await client.read(under(layout.COPIES))
@@ -105,7 +121,3 @@ async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_S):
                     await has_news.wait()
-    finally:
-        del watch.waiters[has_news]
-        if not watch.waiters:
-            _watches.pop(client).task.cancel()

@@ -52,6 +52,7 @@ from lowmere.store.segments import (
     series_of,
 )
 from lowmere.store.upgrade import is_upgraded
+from lowmere.store.vote_news import VoteNews
 
 T = TypeVar("T")
 
@@ -82,7 +83,7 @@ class FeederLog:
 
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self.is_upgraded = False  # as in `store.upgrade`; the worker sets it
-        self.has_new_votes = asyncio.Event()  # The worker's watch sets it.
+        self.votes = VoteNews()
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision, self._absences = 0, OrderedWriter(client)
@@ -208,6 +209,7 @@ class FeederLog:
         conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
         if isinstance(entry, Decided):
             conditions += [RevisionIs(keys.orders, self._orders_revision), *self._same_list]
+            self.votes.clear()
         result = await persist(lambda wait_s: self._client.txn(conditions, writes, [Get(keys.tip)], wait_s))
         if result.succeeded:
             self._tip, self._tip_revision = tip, result.revision

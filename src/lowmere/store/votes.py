@@ -53,19 +53,25 @@ class Count(NamedTuple):
 
 
 async def count_votes(
-    log: FeederLog, keys: FeederKeys, head: Head | None, own: Credentials, clock: Clock
+    log: FeederLog,
+    keys: FeederKeys,
+    head: Head | None,
+    own: Credentials,
+    clock: Clock,
+    *,
+    is_new: bool = False,
 ) -> Count:
     """The replicas' signatures of the head, once a majority has signed; or their refusals, once none can.
 
-    Either takes a majority's votes, so each write of the digest is attested before the next.
+    Either takes a majority's votes, so each write of the digest is attested before the next. A head that
+    `is_new` has only just been stored.
     """
-    replicas, wait_s = own.replicas, 0.0
+    replicas, wanted = own.replicas, own.replicas.majority
+    wait_s = LONGEST_WAIT_S if is_new and log.votes.is_watched else 0.0
     outcome = decode(head.outcome.body, Outcome) if head and not head.withdrawn_from else None
     while True:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
-                await log.has_new_votes.wait()
-        log.has_new_votes.clear()
+        await log.votes.wait_for(wanted, wait_s)
+        log.votes.clear()
         wait_s = min(max(1.5 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S)
         digests, items, marks = await log.read(Get(keys.digest), under(keys.votes), Get(keys.given_up))
         if not digests:
@@ -78,6 +84,7 @@ async def count_votes(
             and (vote.latest.position.created, vote.latest.position.writes) == written
             and (vote.signature or vote.replica_list == own.replica_list)  # It votes again under a new one.
         }
+        wanted = max(replicas.majority - len(voters), 1)
         if len(voters) < replicas.majority:
             continue
         unknown_s = sorted(each.latest.unknown_until_s for each in voters.values())[replicas.majority - 1]

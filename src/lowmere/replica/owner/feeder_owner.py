@@ -106,6 +106,7 @@ class Owner:
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock = client, own, clock
         self._log, self._fences = FeederLog(client, feeder_id, fence), fences or FenceReader(client)
+        self.votes = self._log.votes  # The worker's watch tells it of them.
         self._named = NamedFarms(client, self._log, feeder_id, fence)
         self.connections: dict[str, Peer] = {}
         self.unheard: set[str] = set()  # farms that answer no ping
@@ -346,10 +347,6 @@ class Owner:
     def notice(self) -> None:
         """Note that the operator has changed something, which is then read before the next entry."""
         self._driver.notice()
-
-    def notice_votes(self) -> None:
-        """Note that a replica has stored a vote on this feeder."""
-        self._log.has_new_votes.set()
 
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:

@@ -115,7 +115,7 @@ class RoundDriver:
             if self._fault_hook:
                 await self._fault_hook(self._feeder_id, entry, True)
             if isinstance(entry, Decided):  # Each replica now signs it from the store: see signing.py.
-                counting = asyncio.create_task(self._count_votes(entry.head))
+                counting = asyncio.create_task(self._count_votes(entry.head, is_new=True))
                 count = await self._take_news_until(counting, machine)
                 entry = replace(entry, head=count.head or entry.head)
             if isinstance(entry, Opened):
@@ -139,9 +139,10 @@ class RoundDriver:
             machine.counted(self._now(), count.head)
         self._flush(machine)
 
-    async def _count_votes(self, head: Head | None) -> Count:
+    async def _count_votes(self, head: Head | None, *, is_new: bool = False) -> Count:
         """Wait until a majority of the replicas has signed the stored outcome, or none can."""
-        count = await count_votes(self._log, FeederKeys(self._feeder_id), head, self._own, self._clock)
+        keys = FeederKeys(self._feeder_id)
+        count = await count_votes(self._log, keys, head, self._own, self._clock, is_new=is_new)
         if count.refusals:
             message = "the last outcome of feeder %s is not sent, since no majority signed it (%s)"
             log.warning(message, self._feeder_id, "; ".join(count.refusals), extra=self._fields)

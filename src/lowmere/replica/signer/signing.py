@@ -46,7 +46,7 @@ from lowmere.store.client import (
     under,
     value_of,
 )
-from lowmere.store.copy_notes import COPY_S, until_held
+from lowmere.store.copy_notes import COPY_S, until_held, watching_notes
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.notices import keep_watching
@@ -228,7 +228,8 @@ class Signer:
             if not digests:
                 self._wakeup.set()
 
-        await keep_watching(self._client, under(layout.DIGESTS), on_events)
+        with watching_notes(self._client) if self._has_copy else contextlib.nullcontext():
+            await keep_watching(self._client, under(layout.DIGESTS), on_events)
 
     async def _look(self) -> bool:
         """Votes wherever that is due, and returns whether the store answered."""

@@ -312,7 +312,9 @@ class Worker:
 
     def _take_votes(self, votes: list[Item]) -> None:
         for owner in filter(None, (self._owner_of(layout.feeder_voted_on(each.key)) for each in votes)):
-            owner.notice_votes()
+            owner.votes.note_vote()
+        for owner in () if votes else self.owners():
+            owner.votes.note_gap()
 
     def _is_clock_disputed(self) -> bool:
         return self._clock_judge.is_disputed(read_clocks(self._clock))

@@ -24,10 +24,10 @@ from lowmere.store.ordered_writes import OrderedWriter
 log = logging.getLogger(__name__)
 
 EVERY_S = 1.0  # between looks. Only what has changed is written.
-REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
+REST_S = 10.0  # instead, once nothing changes between rounds or while late farms are awaited
 AT_ONCE = 32  # feeders, whose writes then share a request
 
-_State = tuple[int, str, int, bool | None]  # a change in which ends a rest
+_State = tuple[int, str, int, object, bool | None]  # a change in which ends a rest
 _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
     Phase.COLLECTING: "collecting",
     Phase.SEALING: "collecting",
@@ -136,13 +136,17 @@ class ProgressRecorder:
             dispute = Put(keys.disputed_clock, b"") if is_upheld is False else Delete(keys.disputed_clock)
             await self._writer.txn([RevisionIs(keys.owner, self._owner.fence)], [*puts, dispute])
             self._written = records
-        elif machine.idle:
+        elif machine.idle or machine.phase is Phase.COLLECTING:
             self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
 
     def _state(self, machine: RoundMachine) -> _State:
         owner, clock = self._owner, self._owner.clock_check
         is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
-        return machine.round, clock.doubt, len(owner.unheard) + len(owner.datagrams.routes.silent), is_upheld
+        silent, step = len(owner.unheard) + len(owner.datagrams.routes.silent), None
+        if not machine.idle:
+            uploads = [len(each.contributions) for each in machine.logs]
+            step = machine.phase, uploads, len(owner.connections), len(owner.acknowledged)
+        return machine.round, clock.doubt, silent, step, is_upheld
 
     def _is_resting(self, state: _State) -> bool:
         return state == self._rested_state and time.monotonic() < self._rested_until_s
