@@ -27,14 +27,17 @@ def test_dead_farms_grants_go_to_no_other_farm_until_their_timeouts_even_under_a
     feeder = Slow(load_kw=300.0, allowance_kw=0.0, award_kw=1100.0, meters=())
     feeder.run(1000)
     feeder.is_off[:4] = True
-    kept = []
+    kept, charged_until_s = [], 0
     for second in range(200):
         if second == new_owner_s:
             feeder.change_owner()
         feeder.run(1)
         if (sent := feeder.live.state.constraints["import"].sent) and sent.at_s == feeder.now_s - 1:
             kept.append((second, sent.seen.reserves_kw["live_grants_kw"]))
-    assert {kw for second, kw in kept if 50 <= second <= 90} == {4 * 55.0}
+        charged_until_s = second if feeder.power_kw[:4].any() else charged_until_s
+    # Until they are absent, their last reports are in the sum.
+    assert charged_until_s > 55
+    assert {kw for second, kw in kept if 40 <= second <= charged_until_s + 15} == {4 * 55.0}
     assert kept[-1][1] == 0 and max(feeder.draws_kw[-200:]) < CAP_KW
 
 
