@@ -110,3 +110,52 @@ def test_a_farm_whose_every_reply_is_two_ticks_late_sends_under_three_datagrams_
     chain.replies = late_replies
     chain.run(30, 630, signal_phase_s=None)
     assert len(chain.sent) < 3 * 60
+
+
+async def dials_after_a_late_ping(better: list[str] | None, pong_s: float) -> list[tuple[float, str]]:
+    """When, and where, a farm dials in 18 s. Other relays take its dials, but are slow to shake hands."""
+    loop, inbox, dialled = asyncio.get_running_loop(), asyncio.Queue(), []
+    began_s = loop.time()
+
+    async def send(message):
+        is_ping = isinstance(message, Ping)
+        loop.call_later(pong_s * is_ping, inbox.put_nowait, Pong() if is_ping else Welcome(1, 5.0, ()))
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        dialled.append((loop.time() - began_s, address))
+        if len(dialled) > 1:
+            await asyncio.Future()
+        yield Connection(send, inbox.get)
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=lambda: True)
+    session = Session("abcde", dial, farm, 5.0)
+    session.find_better = lambda address: better
+    running = asyncio.create_task(session.run())
+    await asyncio.sleep(18)
+    running.cancel()
+    return dialled[1:]
+
+
+async def test_a_farm_dials_only_for_a_relay_that_datagrams_show_to_have_failed_and_then_once(monkeypatch):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    assert not await dials_after_a_late_ping([], pong_s=8.0)
+    ((at_s, address),) = await dials_after_a_late_ping(["a", "b"], pong_s=3600.0)
+    assert at_s < 3 and address in "ab"
+    assert 10 < (await dials_after_a_late_ping([], pong_s=3600.0))[0][0] < 14  # Its TCP alone may be cut.
+    assert (await dials_after_a_late_ping(None, pong_s=3600.0))[0][0] < 3
+
+
+@pytest.mark.parametrize(
+    ("trips_s", "better"),
+    [({"b": 0.1, "c": 0.2}, ["b", "c"]), ({"a": 0.3, "b": 0.1}, []), ({"b": 0.4}, []), ({}, [])],
+    ids=["failed", "alive", "a slow link", "our own line"],
+)
+def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_not(trips_s, better):
+    (chain := Chain()).farm.machine.ask_for_lists(10.0)
+    for path, data in chain.farm.machine.outbox():
+        if path.address in trips_s:
+            chain.farm.hear(
+                10 + trips_s[path.address], chain.books[path.address].take(10.0, data, path, False)
+            )
+    assert sorted(chain.farm.machine.probes.better_than(11.0, "a")) == better

@@ -24,6 +24,7 @@ class Dial:
     task: asyncio.Task[None] | None = None
     connection: Connection | None = None  # once the handshake is over
     took_s: float = 0.0  # until then
+    is_alive: bool = False  # Its relay has just answered a datagram.
     progress: DialProgress = field(default_factory=DialProgress)
 
     def close(self) -> None:
@@ -50,15 +51,21 @@ class Dials:
         """Whether a replica's machine has taken a dial, so that the farm's own line works."""
         return any(dial.progress.has_reached for dial in self._dials)
 
-    def start(self, address: str, patience_s: float) -> bool:
-        """Dial an address, unless enough is under way there. Returns whether it did."""
+    def start(self, address: str, patience_s: float, *, is_alive: bool = False) -> bool:
+        """Dial an address, unless enough is under way. Returns whether it did.
+
+        A dial that waits its turn at a relay which `is_alive` is enough for a while.
+        """
         now_s = asyncio.get_running_loop().time()
+        young = (dial for dial in self._dials if now_s < dial.began_s + REDIAL_AFTER * patience_s)
+        if any(dial.is_alive and dial.progress.has_reached for dial in young):
+            return False
         earlier = [dial for dial in self._dials if dial.address == address]
         if len(earlier) > 1 or any(
             dial.progress.has_reached or now_s < dial.began_s + REDIAL_AFTER * patience_s for dial in earlier
         ):
             return False
-        self._dials.append(dial := Dial(address, now_s))
+        self._dials.append(dial := Dial(address, now_s, is_alive=is_alive))
         dial.task = asyncio.create_task(
             self._hold(dial, REDIAL_FOR * patience_s if earlier else MAX_CONNECT_S)
         )

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 RENEWAL_S = 30.0
 MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
+SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show that the relay has failed
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
 
@@ -81,6 +82,8 @@ class Session:
         # Told of each connection's address and its offer of datagrams, and of its end with no address.
         self.on_connection: Callable[[str, DatagramAccess | None], None] = lambda address, access: None
         self.on_datagram: Callable[[bytes], None] = lambda data: None
+        # The relays that are alive, if datagrams show that this one has failed; None if they can't tell.
+        self.find_better: Callable[[str], list[str] | None] = lambda address: None
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
@@ -332,21 +335,27 @@ class Session:
     async def _is_answered(self, address: str, pinged_s: float, answer_s: float) -> bool:
         """Wait for any message, and meanwhile dial other replicas, once it is the farm's turn.
 
-        If they can't be reached either, the fault may be our own line's, so the wait is twice as long. If
-        they are only slow, so may ours be, and leaving it would add a handshake to their load. It counts its
-        own looks and not the time, so a pause of this process ends no connection.
+        It counts its own looks and not the time, so a pause of this process ends no connection.
         """
-        turn_s, look = self.pacing.turn_s(has_connection=False), 0
-        while look < 8 or (self._dials.has_reached and look * answer_s / 4 < LONGEST_WAIT_S):
-            await asyncio.sleep(answer_s / 4)
+        turn_s, look_s = self.pacing.turn_s(has_connection=False), answer_s / 4
+        look, spare_looks = 0, min(SLOW_LOOKS, LONGEST_WAIT_S // look_s)
+        # If no replica can be reached, the fault may be our own line's. If they are slow, so may ours be.
+        while look < 8 or (self._dials.has_reached and look * look_s < LONGEST_WAIT_S):
+            await asyncio.sleep(look_s)
             if self._limits.heard_s >= pinged_s:
                 self._dials.close()
                 return True
             if not look and _now_s() < turn_s and self.pacing.can_wait(has_connection=False):
                 continue
-            if (look := look + 1) >= 4 and self._dials.has_answer:
+            better = None if look else self.find_better(address)
+            if better:
+                self._dials.start(self._random.choice(better), self._limits.patience_s, is_alive=True)
+                look = 4
+            elif better is not None and spare_looks:
+                spare_looks -= 1
+            elif (look := look + 1) >= 4 and self._dials.has_answer:
                 break
-            if look == 2 or look % 4 == 0:
+            elif look == 2 or look % 4 == 0:
                 self._dial_next(but=address if look < 8 else "")
         self.pacing.within_s = 0.0
         return False

@@ -55,7 +55,7 @@ class TickClient:
         self._knock_s = -math.inf
         self._has_work = asyncio.Event()
         keys.on_change, session.on_connection = self._use_keys, self._connected
-        session.on_datagram = self.received
+        session.on_datagram, session.find_better = self.received, self._find_better
         self._use_keys()
 
     @property
@@ -161,6 +161,14 @@ class TickClient:
                 self.send(answer, reply.path)
         if self.machine.retries.due_s < due_s:
             self._has_work.set()
+
+    def _find_better(self, address: str) -> list[str] | None:
+        now_s, probes = self._uptime_s(), self.machine.probes
+        if probes.is_due(now_s) and self.is_running:
+            self.machine.ask_for_lists(now_s)
+            self._flush()
+        can_tell = self.needs_no_connection or probes.has_answered(address)
+        return probes.better_than(now_s, address) if can_tell else None
 
     def _connected(self, address: str, access: DatagramAccess | None) -> None:
         if address:

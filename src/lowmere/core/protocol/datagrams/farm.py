@@ -22,6 +22,7 @@ from lowmere.core.protocol.datagrams.messages import (
     Kind,
     receipt_of,
 )
+from lowmere.core.protocol.datagrams.probes import Probes
 from lowmere.core.protocol.datagrams.retries import Path, Retries
 from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES, NONCE_BYTES, FarmKey, Sealer, hint_in, hint_of
 from lowmere.core.protocol.messages import Pong, ToFarm, to_farm
@@ -60,7 +61,7 @@ class FarmDatagrams:
     def __init__(self, boot: bytes) -> None:
         """`boot` is BOOT_BYTES of randomness, since the keys outlast it."""
         self.boot, self._counter = boot, 0
-        self.retries = Retries()
+        self.retries, self.probes = Retries(), Probes()
         self._sealers: dict[str, Sealer] = {}  # by address
         self._requests: dict[bytes, _Request] = {}  # that may still be answered, by hint, oldest first
         self._report = _Report()  # the last
@@ -106,6 +107,7 @@ class FarmDatagrams:
     def ask_for_lists(self, now_s: float) -> None:
         """Ask every replica for the number of its replica list."""
         self.list_numbers = {}
+        self.probes.asked(now_s)
         for address in self._sealers:
             self._send(now_s, Path(address), _Report(kind=Kind.ASKS_FOR_LIST))
 
@@ -120,6 +122,7 @@ class FarmDatagrams:
         stamp = int.from_bytes(contents[:STAMP_BYTES])
         if request.kind == Kind.ASKS_FOR_LIST:
             self.list_numbers[request.path.address] = stamp
+            self.probes.answered(now_s, request.path.address)
             return None
         try:
             message = to_farm(contents[STAMP_BYTES:]) if contents[STAMP_BYTES:] else None
