@@ -30,7 +30,7 @@ Each of the load's processes began 3,400 handshakes at once, so one pass of its 
 It never recovered in 500 s, with the farms on 19 cores and relays and workers on 5 each. Real farms don't share a processor, so the figures say nothing of the replicas, but for two things:
 
 - No sum was wrong, every feeder had an owner in 11 s, and 408 feeders were taken over within 20 s of the pause.
-- **Slow farms make owners deal again, and nothing backs off across feeders.** Each feeder has its own budget of deals. That is still so.
+- **Slow farms make owners deal again, and nothing backs off across feeders.** Each feeder has its own budget of deals. That [was mended later](ticks-go-first.md).
 
 | change to the load | why | gain |
 |---|---|---|
@@ -69,4 +69,4 @@ Two runs at 5ac456e8, on 300 feeders and 32 idle cores. The load kept up, and no
 The surviving relays stayed saturated for over a minute. So the sections above blame the load too much: the product fails here by itself.
 
 The guess is that redials multiply, and that datagrams wait behind their handshakes, since UDP shares a relay's event loop. That was not confirmed, and the changes to a tick's recipients above were not ruled out.
-The next step is to count each farm's handshakes after the pause.
+The guess was wrong: see [ticks go first](ticks-go-first.md).

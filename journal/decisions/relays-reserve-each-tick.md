@@ -14,6 +14,9 @@ That opens a sum. Its successor heard of no such tick, and asked the other six. 
 An owner that has never had an answer from a majority needs all the replicas that have answered. So a co-op whose firewall keeps workers from other replicas' relays still has sums.
 There the successor hears from no majority either, and waits for a tick that began after the last owner's lease.
 
+That left a leak. If only the old owner's replica was behind the firewall, its successor did hear from a majority, which knew only of an earlier owner's ticks. Both then asked about one tick, as a test showed.
+So an owner that has reached too few relays also stores each tick in its `SumRecord`, under its fence, before it asks. That is one more write a tick, for such owners alone. Trusting only relays that had seen the previous tick needs no write, but would lapse grants after a slow takeover.
+
 That wait used to be only for an inherited epoch. A new owner that dealt afresh could use its predecessor's last tick before any relay had answered (live schedule 282). It now waits too.
 
 An owner that has reached a majority of the relays and then loses them opens no sum until it has them back or is replaced. That takes faults on most replicas, or a cut that deposes it.
