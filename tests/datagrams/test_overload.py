@@ -112,7 +112,9 @@ def test_a_farm_whose_every_reply_is_two_ticks_late_sends_under_three_datagrams_
     assert len(chain.sent) < 3 * 60
 
 
-async def dials_after_a_late_ping(better: list[str] | None, pong_s: float) -> list[tuple[float, str]]:
+async def dials_after_a_late_ping(
+    better: list[str] | None, pong_s: float, is_way_slow: bool = False
+) -> list[tuple[float, str]]:
     """When, and where, a farm dials in 18 s. Other relays take its dials, but are slow to shake hands."""
     loop, inbox, dialled = asyncio.get_running_loop(), asyncio.Queue(), []
     began_s = loop.time()
@@ -130,7 +132,7 @@ async def dials_after_a_late_ping(better: list[str] | None, pong_s: float) -> li
 
     farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=lambda: True)
     session = Session("abcde", dial, farm, 5.0)
-    session.find_better = lambda address: better
+    session.find_better, session.is_way_slow = lambda address: better, lambda: is_way_slow
     running = asyncio.create_task(session.run())
     await asyncio.sleep(18)
     running.cancel()
@@ -140,6 +142,7 @@ async def dials_after_a_late_ping(better: list[str] | None, pong_s: float) -> li
 async def test_a_farm_dials_only_for_a_relay_that_datagrams_show_to_have_failed_and_then_once(monkeypatch):
     monkeypatch.setattr(DialProgress, "has_reached", True)
     assert not await dials_after_a_late_ping([], pong_s=8.0)
+    assert not await dials_after_a_late_ping([], pong_s=3600.0, is_way_slow=True)
     ((at_s, address),) = await dials_after_a_late_ping(["a", "b"], pong_s=3600.0)
     assert at_s < 3 and address in "ab"
     assert 10 < (await dials_after_a_late_ping([], pong_s=3600.0))[0][0] < 14  # Its TCP alone may be cut.
@@ -147,15 +150,21 @@ async def test_a_farm_dials_only_for_a_relay_that_datagrams_show_to_have_failed_
 
 
 @pytest.mark.parametrize(
-    ("trips_s", "better"),
-    [({"b": 0.1, "c": 0.2}, ["b", "c"]), ({"a": 0.3, "b": 0.1}, []), ({"b": 0.4}, []), ({}, [])],
-    ids=["failed", "alive", "a slow link", "our own line"],
+    ("trips_s", "after_s", "better"),
+    [
+        ({"b": 0.1, "c": 0.2}, 0.5, ["b", "c"]),
+        ({"a": 0.3, "b": 0.1}, 9, []),
+        ({"b": 0.6}, 2, []),
+        ({"b": 0.9}, 9, []),
+        ({}, 9, []),
+    ],
+    ids=["failed", "alive", "too soon", "a full link", "our own line"],
 )
-def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_not(trips_s, better):
+def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_not(trips_s, after_s, better):
     (chain := Chain()).farm.machine.ask_for_lists(10.0)
     for path, data in chain.farm.machine.outbox():
         if path.address in trips_s:
             chain.farm.hear(
                 10 + trips_s[path.address], chain.books[path.address].take(10.0, data, path, False)
             )
-    assert sorted(chain.farm.machine.probes.better_than(11.0, "a")) == better
+    assert sorted(chain.farm.machine.probes.better_than(10 + after_s, "a")) == better

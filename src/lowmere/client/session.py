@@ -27,6 +27,7 @@ RENEWAL_S = 30.0
 MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
 SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show that the relay has failed
+SLOW_WAY_S = 90.0  # at most, while they show that the way to every relay is slow
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
 
@@ -84,6 +85,7 @@ class Session:
         self.on_datagram: Callable[[bytes], None] = lambda data: None
         # The relays that are alive, if datagrams show that this one has failed; None if they can't tell.
         self.find_better: Callable[[str], list[str] | None] = lambda address: None
+        self.is_way_slow: Callable[[], bool] = bool  # to every relay, by the same datagrams
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
@@ -338,7 +340,7 @@ class Session:
         It counts its own looks and not the time, so a pause of this process ends no connection.
         """
         turn_s, look_s = self.pacing.turn_s(has_connection=False), answer_s / 4
-        look, spare_looks = 0, min(SLOW_LOOKS, LONGEST_WAIT_S // look_s)
+        look, spare_s, slow_way_s = 0, min(SLOW_LOOKS * look_s, SLOW_WAY_S), SLOW_WAY_S
         # If no replica can be reached, the fault may be our own line's. If they are slow, so may ours be.
         while look < 8 or (self._dials.has_reached and look * look_s < LONGEST_WAIT_S):
             await asyncio.sleep(look_s)
@@ -351,8 +353,8 @@ class Session:
             if better:
                 self._dials.start(self._random.choice(better), self._limits.patience_s, is_alive=True)
                 look = 4
-            elif better is not None and spare_looks:
-                spare_looks -= 1
+            elif better is not None and min(spare_s, slow_way_s) > 0:
+                spare_s, slow_way_s = spare_s - look_s * (not self.is_way_slow()), slow_way_s - look_s
             elif (look := look + 1) >= 4 and self._dials.has_answer:
                 break
             elif look == 2 or look % 4 == 0:

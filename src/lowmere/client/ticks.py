@@ -56,6 +56,7 @@ class TickClient:
         self._has_work = asyncio.Event()
         keys.on_change, session.on_connection = self._use_keys, self._connected
         session.on_datagram, session.find_better = self.received, self._find_better
+        session.is_way_slow = lambda: self.machine.probes.is_way_slow
         self._use_keys()
 
     @property

@@ -10,6 +10,7 @@ from lowmere.core.secagg.live.values import TICK_S
 
 EVERY_S = TICK_S  # at most, since a relay takes few datagrams from a farm
 LATE_TRIPS = 4  # times the quickest answer's round trip, after which a relay is silent
+SLOW_TRIP_S = 0.8  # More than a satellite takes, so a queue on the way is full, and drops datagrams too.
 
 
 class Probes:
@@ -35,7 +36,16 @@ class Probes:
         """Whether this relay has."""
         return address in self._trips_s
 
+    @property
+    def is_way_slow(self) -> bool:
+        """Whether no relay has answered promptly. A new connection would then be no better."""
+        return self._quickest_s > SLOW_TRIP_S
+
     def better_than(self, now_s: float, address: str) -> list[str]:
         """The relays that have answered, if this one should have by now and has not."""
-        is_late = now_s - self._asked_s > LATE_TRIPS * min(self._trips_s.values(), default=math.inf)
+        is_late = not self.is_way_slow and now_s - self._asked_s > LATE_TRIPS * self._quickest_s
         return list(self._trips_s) if is_late and not self.has_answered(address) else []
+
+    @property
+    def _quickest_s(self) -> float:
+        return min(self._trips_s.values(), default=math.inf)
