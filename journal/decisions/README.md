@@ -41,6 +41,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
 - 2027-01-10: [What shortened a round after its deadline, and what is left](the-rounds-turnaround.md)
 - 2027-01-10: [One key says that every replica is upgraded](the-upgrade-gate.md)
+- 2027-01-10: [Ticks go first, at relays and at workers](ticks-go-first.md)
 - 2027-01-10: [Time in tests](time-in-tests.md)
 - 2027-01-10: [Time that nothing measured counts at its worst, from its first tick](time-that-nothing-measured.md)
 - 2027-01-10: [Timed caps on export and on single sites](timed-caps-in-both-directions.md)

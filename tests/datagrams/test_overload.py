@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
@@ -47,6 +48,17 @@ async def test_a_ticks_message_overtakes_thousands_for_sessions_which_keep_their
     assert [message for _, message in heard] == [urgent, *frames]
     assert max(Counter(turn for turn, _ in heard[1:]).values()) == SLICE_MESSAGES
     assert heard[-1][0] < 2 * len(frames) / SLICE_MESSAGES
+
+
+async def test_more_ticks_messages_than_there_is_time_for_leave_the_event_loop_its_turns():
+    inbox = asyncio.Queue()
+    inbox.put_nowait(encode([Replies("f", 1, b"", True, [])] * 1000))
+    link = Link(Wire(lambda data: asyncio.sleep(0), inbox.get), beat_s=1.0)
+    running = asyncio.create_task(link.run(lambda message: time.sleep(0.01)))
+    began_s = time.monotonic()
+    await asyncio.sleep(1)
+    assert time.monotonic() < began_s + 1.2
+    running.cancel()
 
 
 async def test_a_link_that_is_far_behind_stops_reading(monkeypatch):

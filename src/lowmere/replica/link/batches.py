@@ -19,7 +19,8 @@ from lowmere.runtime.timers import sleep_to_multiple, until_multiple_s
 
 BATCH_BYTES = 64 * 2**10
 SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
-MOST_UNHEARD_BYTES = 16 * 2**20  # of those, at which it stops reading
+URGENT_SLICE_S = 0.02  # of the others, so that heartbeats go on though ticks alone are too much
+MOST_UNHEARD_BYTES = 16 * 2**20  # of those that can wait, at which it stops reading
 ITEM_BYTES = 32  # that each message counts for, beside its contents
 MAX_BATCH_BYTES = 2 * MAX_COORDINATOR_MESSAGE_BYTES
 CROWDED_BYTES = 2**20  # unsent, at which a relay stops reading from farms that send much
@@ -189,12 +190,20 @@ class Link:
     async def _listen(
         self, hear: Callable[[LinkMessage], None], is_of_meter: Callable[[LinkMessage], bool]
     ) -> NoReturn:
+        spent_s = 0.0  # since it last let other work run
         while True:
             data = await self._wire.receive()
             self._patience.heard(self._beats, self._silent_beats - 1)
             self._silent_beats, later = 0, deque[LinkMessage]()
             for message in _read_batch(data):
-                (hear if is_urgent(message) or is_of_meter(message) else later.append)(message)
+                if not (is_urgent(message) or is_of_meter(message)):
+                    later.append(message)
+                    continue
+                began_s = time.monotonic()
+                hear(message)
+                if (spent_s := spent_s + time.monotonic() - began_s) > URGENT_SLICE_S:
+                    spent_s = await asyncio.sleep(0, 0.0)
+                    self._silent_beats = 0
             if later:
                 await self._backlog.add(later, len(data))
 
