@@ -30,6 +30,7 @@ def feeder(name, **more):
 
 
 NORTH, SOUTH = feeder("north", export_cap_kw=500.0), feeder("south")
+UNINSTALLED = replace(NORTH, sites=(replace(NORTH.sites[0], installed=False),))
 
 
 class Link:
@@ -94,6 +95,7 @@ async def test_a_limit_is_stored_on_its_own_target_and_direction(name, kind, tar
         (event([30], targets=["mill"]), {}, "found mill; expected the id of one"),
         (event([30], kind=EXPORT, targets=["south"]), {}, "south has no export cap"),
         (event([30], targets=["north-1"]), {"is_upgraded": False}, "every replica to be upgraded"),
+        (event([30], targets=["north-0"]), {"feeders": [UNINSTALLED]}, "north-0 has no controller"),
         (event([30], targets=["north"], priority=-1), {}, "`priority`"),
         (event([30], targets=["7"]), {"resources": {"7": "south/north-1"}}, "`openadr.resources.7`"),
     ],

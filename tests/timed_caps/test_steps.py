@@ -20,13 +20,14 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import SiteLimit
 from lowmere.core.live.interface import CapsInForce
 from lowmere.core.protocol.caps import NO_END, TemporaryCap
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.settings import outlook_at
-from lowmere.replica.api.caps import add_cap, list_caps, load_caps
+from lowmere.replica.api.caps import MOST_STORED, add_cap, list_caps, load_caps
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from tests.farm import rig as one
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
-from tests.timed_caps.test_api import IDS, NOW, coop, outlook_of
+from tests.timed_caps.test_api import IDS, KEYS, NOW, coop, outlook_of
 
 
 def at(minutes):
@@ -54,6 +55,15 @@ async def test_a_cap_on_export_and_a_sites_limit_keep_their_steps():
     assert list(outlook.caps_by_step_kw("export", "", 900).values())[3:6] == [900, 50, 900]
     own_kw = lowest_by_step_kw(outlook.site_spans(IDS[4], "import"), NOW + 1, 1)
     assert own_kw.tolist() == [math.inf, 50, math.inf]
+
+
+async def test_however_many_caps_events_have_set_an_operator_can_add_one():
+    call, many = (
+        await coop(),
+        [TemporaryCap(NOW, NO_END, kw, 0, "e", site_id=IDS[4]) for kw in range(MOST_STORED)],
+    )
+    call.client.put(KEYS.caps, encode(many))
+    assert "capped at 300 kW" in (await add_cap(call, "feeder", NewTemporaryCap(300))).message
 
 
 def test_a_schedule_changes_every_five_minutes_by_the_local_clock():

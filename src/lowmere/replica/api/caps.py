@@ -120,7 +120,9 @@ async def _add(
     replaced = [cap for cap in before if cap.schedule and cap.target in scheduled]
     kept = [cap for cap in before if cap not in replaced]
     new = [_with_an_id_of_its_own(cap, set(kept)) for cap in new[:1]] + new[1:]
-    _refuse_too_many(sum(len(cap.schedule.periods) if cap.schedule else 1 for cap in kept + new))
+    _refuse_too_many(
+        sum(len(cap.schedule.periods) if cap.schedule else 1 for cap in kept + new if not cap.event_id)
+    )
 
     writes, consequence = await fall_back_until_checked(call, feeder_id, _first_cut_s(new, now + 1))
     writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))

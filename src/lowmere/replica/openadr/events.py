@@ -178,6 +178,8 @@ def _obstacle(place: Place, direction: Direction, is_upgraded: bool) -> str:
         return (
             f"feeder {place.name} has no export cap to lower; set one with `lowmere feeders set-export-cap`"
         )
+    if not place.is_installed:
+        return f"site {place.name} has no controller, so nothing would hold its limit"
     if not is_upgraded and (place.site_id or direction == "export"):
         return "caps on export or on one site need every replica to be upgraded"
     return ""

@@ -17,6 +17,7 @@ class Place(NamedTuple):
     site_id: str
     import_kw: float
     export_kw: float | None  # None for a feeder with no export cap. Elsewhere connections stand in for one.
+    is_installed: bool = True  # False for a site that has no controller
 
     @property
     def name(self) -> str:
@@ -42,7 +43,7 @@ def places_of(feeder: Feeder) -> tuple[Place, ...]:
             Place(name, each.branch_id, "", each.cap_kw, usual_cap_kw(feeder, "export", each.branch_id, ""))
             for each in feeder.branches
         ),
-        *(Place(name, "", each.site_id, *each.connection_kw) for each in feeder.sites),
+        *(Place(name, "", each.site_id, *each.connection_kw, each.installed) for each in feeder.sites),
     )
 
 
