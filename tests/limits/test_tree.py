@@ -126,6 +126,19 @@ def test_a_spurs_farms_that_are_summed_higher_up_count_at_their_connections():
     assert 600 < coop.draw_kw(range(12)) < 1.01 * 2400 - 3 * 400 and coop.charging_kw(13)[1] > 0
 
 
+def test_a_large_farms_floor_is_lower_the_more_branches_it_takes_room_from():
+    feeder = changed([0], replace(SMALL, cap_kw=1600.0), import_kw=1500.0)
+    inner = with_tree((Branch("inner", 1200.0), 12), feeder=feeder)
+    deep = with_tree(
+        (Branch("inner", 1200.0, parent_id="spur"), 12), (Branch("spur", 1300.0), 20), feeder=feeder
+    )
+    flat_kw, deep_kw = (live_limits(each, b"").bounds.floor_kw[0] for each in (inner, deep))
+    assert 0 < deep_kw < flat_kw
+    for branch in deep.summed_branches:
+        bounds = live_limits(deep, b"", branch).bounds
+        assert (bounds.import_kw - bounds.floor_kw).max() <= bounds.guard_kw
+
+
 def transformer(cap_kw, feeder=SMALL):
     return with_tree((Branch("pole", cap_kw), 3), feeder=feeder)
 

@@ -145,12 +145,13 @@ def farm_bounds(feeder: Feeder, state: CheckState, branch: Branch | None = None)
     )
 
 
-def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
+def guard_for(feeder: Feeder, sunless: Collection[str] = (), depth: int = 1) -> float:
     """The guard G, in kW. A farm's reports start at its connection less G, so none can hide more than G.
 
     A lower G frees room kW for kW, but a farm that draws less than its floor takes the difference. G makes
     their sum least, if at the cap each farm draws anything up to twice its part of it, by connection.
     Exports that a floor would hide cost too, so G is wide enough for those of all but a few farms.
+    On a branch at some `depth`, what floors take is taken from each branch above it too.
     """
     import_kw, export_kw = _connections_kw(feeder, sunless)
     if not import_kw.any():
@@ -162,7 +163,9 @@ def guard_for(feeder: Feeder, sunless: Collection[str] = ()) -> float:
     floor_kw = (import_kw - guards_kw[:, None]).clip(0)
     cut_off_kw = (import_kw + export_kw - guards_kw[:, None]).clip(0)
     under_kw = np.where(floor_kw < most_kw, floor_kw**2 / (2 * most_kw), floor_kw - most_kw / 2)
-    return float(guards_kw[(guards_kw + (under_kw + FLOOR_COST * cut_off_kw).sum(1)).round().argmin()])
+    return float(
+        guards_kw[(guards_kw + depth * (under_kw + FLOOR_COST * cut_off_kw).sum(1)).round().argmin()]
+    )
 
 
 def floors_kw(feeder: Feeder, sunless: Collection[str] = ()) -> Floats:
@@ -177,7 +180,7 @@ def _floors_kw(feeder: Feeder, sunless: tuple[str, ...]) -> Floats:
     import_kw, export_kw = _connections_kw(feeder, sunless)
     guard_kw = np.full(len(import_kw), guard_for(feeder, sunless))  # the lowest of any sum that it is in
     for branch in feeder.summed_branches:
-        own_kw = guard_for(feeder.summed_on(branch), sunless)
+        own_kw = guard_for(feeder.summed_on(branch), sunless, len(feeder.tree.path(branch.branch_id)))
         np.minimum(guard_kw, own_kw, out=guard_kw, where=summed_under(feeder, branch.branch_id))
     floor_kw: Floats = np.maximum(-export_kw, import_kw - guard_kw)
     return floor_kw
