@@ -215,6 +215,20 @@ def test_an_owner_that_never_reached_most_relays_and_its_successor_give_no_two_s
     assert_one_entry_a_tick(feeder)
 
 
+def test_a_new_owner_takes_no_clock_from_old_reports_that_a_relay_replays_first():
+    feeder = running(ticks=15.5)
+    take_over(feeder, 6.5, replays=False)
+    last_s, fresh = feeder.read_s[-1], dict(feeder.last_relayed)
+    feeder.run(0.1)
+    for shift_s, ticks in (8.0, 15), (0.0, 0):  # An early tick has moved the farms' timers since.
+        for site_id, (report, at_s) in fresh.items():
+            old = replace(report, tick=report.tick - ticks, shares=()) if ticks else report
+            feeder.owner.received(feeder.now_s, site_id, old, feeder.now_s - at_s + ticks * TICK_S - shift_s)
+            feeder._flush()
+    feeder.run(3)
+    assert np.diff([last_s, *(at_s for at_s in feeder.read_s if at_s > last_s)]).max() < TICK_S + 3
+
+
 def test_an_owner_that_deals_afresh_by_a_slow_clock_numbers_its_ticks_after_the_last_owners():
     feeder = running()
     last, feeder.cluster = feeder.readings[-1].tick, b"other"

@@ -103,10 +103,14 @@ class Inheritance:
             self.reports[site_id] = report, at_s
 
     def clock(self, now_s: float) -> TickClock | None:
-        """The farms' clock, once enough have reported that no one farm can move it."""
-        if now_s < self._replayed_s or len(self.reports) < MIN_SUM:
+        """The farms' clock, once enough have lately reported that no one farm can move it.
+
+        Relays replay older reports too, and the last owner may have moved its ticks since those.
+        """
+        if now_s < self._replayed_s:
             return None
-        return TickClock.of_reports(now_s, ((report.tick, at_s) for report, at_s in self.reports.values()))
+        recent = [(report.tick, at_s) for report, at_s in self.reports.values() if now_s < at_s + SILENT_S]
+        return TickClock.of_reports(now_s, recent) if len(recent) >= MIN_SUM else None
 
     def is_in_vain(self, now_s: float) -> bool:
         """Whether the farms have lost their stocks or their timers. Sets `due_s` for the next look."""
