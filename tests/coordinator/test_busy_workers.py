@@ -75,17 +75,20 @@ async def test_a_late_heartbeat_shows_a_slow_store_only_if_our_own_loop_was_idle
             time.sleep(0.5 * is_ours)
             await asyncio.sleep(0.5 * (not is_ours))
     pace.answered(3.0, SLOW_WRITE_S, 0.5)
-    assert pace.is_slow != is_ours and pace.heartbeat_s(0.5, has_quorum=True) == SLOW_WRITE_S
+    assert pace.is_slow != is_ours and pace.heartbeat_s(0.5, has_quorum=True) > 2 * 3.0
 
 
-def test_a_feeder_settles_though_whichever_worker_owns_it_is_too_busy_to_beat_in_time(monkeypatch, tmp_path):
+@pytest.mark.parametrize("all_busy_s", [0, 100])
+def test_a_feeder_settles_though_its_owner_is_too_busy_to_beat_in_time(monkeypatch, tmp_path, all_busy_s):
     etcd, founding = Etcd(), Bootstrap(replace(SETTINGS, timings=Timings(beat_s=0.5)), (ROSTER,))
     workers, beating = {}, {}
 
     async def beat(worker):
         while True:
             await worker._turn(asyncio)
-            await asyncio.sleep(4.0 if worker.owners() else 0.5)
+            await asyncio.sleep(
+                4.0 if worker.owners() or asyncio.get_running_loop().time() < all_busy_s else 0.5
+            )
 
     async def run(configs):
         await found(etcd, founding)

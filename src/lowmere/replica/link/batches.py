@@ -19,7 +19,7 @@ from lowmere.runtime.timers import sleep_to_multiple, until_multiple_s
 
 BATCH_BYTES = 64 * 2**10
 SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
-URGENT_SLICE_S = 0.02  # of the others, so that heartbeats go on though ticks alone are too much
+URGENT_SLICE_S = 0.01  # of the others, so that heartbeats go on though ticks alone are too much
 MOST_UNHEARD_BYTES = 16 * 2**20  # of those that can wait, at which it stops reading
 ITEM_BYTES = 32  # that each message counts for, beside its contents
 MAX_BATCH_BYTES = 2 * MAX_COORDINATOR_MESSAGE_BYTES

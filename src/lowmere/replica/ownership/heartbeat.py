@@ -21,7 +21,7 @@ from lowmere.core.protocol.codec import converts, decode, encode, encode_as
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.errors import Unavailable
 from lowmere.replica.ownership.clock_leads import ClockLeads
-from lowmere.replica.ownership.patience import Patience
+from lowmere.replica.ownership.patience import SlowWorkers
 from lowmere.replica.ownership.placement import Resignation, Resigned, WorkerId
 from lowmere.replica.ownership.reach import Stray
 from lowmere.runtime.clock import duration_in_words
@@ -125,15 +125,13 @@ class _LastHeartbeat(NamedTuple):
     beat: Heartbeat
     offset_s: float | None  # its clock less ours; None if the heartbeat may have been old when first seen
     seen_at: float
-    patience: Patience
 
 
 class FailureDetector:
     """Judges which workers are alive, by how long their stored heartbeats have not changed."""
 
-    def __init__(self, *, counts_beats: bool = False) -> None:
-        """Only an observer that looks at every beat can tell that a worker is slow, and give it longer."""
-        self._counts_beats = counts_beats
+    def __init__(self) -> None:
+        self.is_only_slow: Callable[[WorkerId, int], bool] = lambda worker, revision: False
         self.last: dict[str, _LastHeartbeat] = {}  # by key
         self.is_upgraded = False  # Workers of an earlier release then stop at their first heartbeat.
         self._alive: list[_LastHeartbeat] = []
@@ -155,12 +153,11 @@ class FailureDetector:
             if not (last := self.last.get(item.key)) or last.revision != item.revision:
                 beat = decode(item.value, Heartbeat)
                 offset_s = beat.wall_s - time.time() if is_new(item.key, beat) else None
-                patience = last.patience if last and last.beat.worker == beat.worker else Patience()
-                patience.heard(now, now - last.seen_at - 1 if last and self._counts_beats else 0)
-                self.last[item.key] = _LastHeartbeat(item.revision, beat, offset_s, now, patience)
+                self.last[item.key] = _LastHeartbeat(item.revision, beat, offset_s, now)
                 if offset_s is not None:
                     leads_s[beat.worker.replica] = max(offset_s, leads_s.get(beat.worker.replica, offset_s))
-        self._alive = [e for e in self.admitted if now < e.seen_at + e.patience.beats(now, dead_after)]
+        slow = [each for each in self.admitted if self.is_only_slow(each.beat.worker, each.revision)]
+        self._alive = [each for each in self.admitted if now < each.seen_at + dead_after or each in slow]
         self.leads.note(leads_s, {each.beat.worker.replica for each in self._alive})
         return _fit_to_own(self._alive)
 
@@ -251,7 +248,8 @@ class HeartbeatSender:
 
     def __init__(self, client: Client, worker: WorkerId) -> None:
         self._writer, self._worker = OrderedWriter(client), worker
-        self._detector, self._beats = FailureDetector(counts_beats=True), 0
+        self._detector, self._beats, self.slow_workers = FailureDetector(), 0, SlowWorkers()
+        self._detector.is_only_slow = self.slow_workers.may_yet_beat
         self._feeders: _Feeders | None = None
         self.notices: list[Item] = []  # what the last heartbeat read of `layout.NOTICE`
 
@@ -411,7 +409,7 @@ async def read_leads_s(client: Client, look_s: float = 0.0) -> list[float]:
 
 def _clocks(alive: Sequence[_LastHeartbeat]) -> list[float]:
     """Each replica's clock less ours. NaN while unknown: until then, we can't tell whether ours is wrong."""
-    known = {beat.worker.replica: offset_s for _, beat, offset_s, *_ in alive if offset_s is not None}
+    known = {beat.worker.replica: offset_s for _, beat, offset_s, _ in alive if offset_s is not None}
     return [known.get(replica, math.nan) for replica in {each.beat.worker.replica for each in alive}]
 
 
@@ -442,7 +440,7 @@ def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
         clocks = [statistics.median_low(_clocks(others) or clocks)]
     fit = [
         beat
-        for _, beat, offset_s, *_ in alive
+        for _, beat, offset_s, _ in alive
         if not beat.has_given_up and (offset_s is None or _has_a_majority(offset_s, clocks))
     ]
     fit = [each for each in fit if not each.lacks_witness] or fit

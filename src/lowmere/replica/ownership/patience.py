@@ -1,18 +1,23 @@
-"""How many beats a peer may miss. It does no I/O, and reads no clock.
+"""How many beats a peer may miss.
 
 A peer that keeps outliving silences is slow. Giving it up would move its feeders and farms to others, and so
 slow them too. One pause shows nothing. So it may be silent SLOW_MARGIN times as long as the shortest of its
 last SLOW_SILENCES, while those are all within SLOW_BEATS.
 """
 
+import asyncio
 from collections import deque
+from dataclasses import dataclass, field
+
+from lowmere.core.protocol.settings import Timings
+from lowmere.replica.ownership.placement import WorkerId
 
 SLOW_MARGIN, SLOW_SILENCES, SLOW_BEATS, MOST_SILENT_BEATS = 4, 3, 120, 60
 LEAST_MISSED = 2  # beats, for a silence
 
 
 class Patience:
-    """One peer's recent silences. Times are counts of our own beats."""
+    """One peer's recent silences. Times are in beats."""
 
     def __init__(self) -> None:
         self._silences: deque[tuple[float, float]] = deque(maxlen=SLOW_SILENCES)  # each one's end and length
@@ -27,3 +32,29 @@ class Patience:
         recent = [missed for ended, missed in self._silences if beat < ended + SLOW_BEATS]
         slow = min(SLOW_MARGIN * min(recent), MOST_SILENT_BEATS) if len(recent) == SLOW_SILENCES else 0
         return max(usual, slow)
+
+
+@dataclass
+class _Seen:
+    run: str
+    revision: int  # of its last heartbeat
+    at_s: float
+    patience: Patience = field(default_factory=Patience)
+
+
+class SlowWorkers:
+    """Times other workers' heartbeats. It goes by the clock, since our own may be as slow as theirs."""
+
+    def __init__(self) -> None:
+        self.beat_s = Timings().beat_s
+        self._seen: dict[str, _Seen] = {}  # by name
+
+    def may_yet_beat(self, worker: WorkerId, revision: int) -> bool:
+        """Whether a worker is slow, and its next heartbeat is not overdue. Call it with each of our own."""
+        now_s = asyncio.get_running_loop().time()
+        if not (seen := self._seen.get(worker.name)) or seen.run != worker.run:
+            seen = self._seen[worker.name] = _Seen(worker.run, revision, now_s)
+        if revision != seen.revision:
+            seen.patience.heard(now_s / self.beat_s, (now_s - seen.at_s) / self.beat_s - 1)
+            seen.revision, seen.at_s = revision, now_s
+        return now_s - seen.at_s < self.beat_s * seen.patience.beats(now_s / self.beat_s, 0)

@@ -194,6 +194,7 @@ class Worker:
             self._is_urgent.clear()
             view = self._lost.leave_out(view)
             self._view, self._timings = view, view.timings
+            self._heartbeats.slow_workers.beat_s = view.timings.beat_s
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
