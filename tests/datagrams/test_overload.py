@@ -180,3 +180,37 @@ def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_
                 10 + trips_s[path.address], chain.books[path.address].take(10.0, data, path, False)
             )
     assert sorted(chain.farm.machine.probes.better_than(10 + after_s, "a")) == better
+
+
+async def dials_of_a_start(answers_until_s: float, dropped_after_s: float = 3600.0) -> list[float]:
+    """When a farm dials in 100 s, while relays take its dials and shake no hands."""
+    loop, dialled = asyncio.get_running_loop(), []
+    began_s = loop.time()
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        dialled.append(loop.time() - began_s)
+        await asyncio.sleep(dropped_after_s)
+        raise ConnectionResetError
+        yield
+
+    session = Session("abcde", dial, None, 5.0)
+    session._random.seed(0)
+    session.probe = lambda address: lambda: loop.time() - began_s < answers_until_s
+    running = asyncio.create_task(session.run())
+    await asyncio.sleep(100)
+    running.cancel()
+    return dialled
+
+
+async def test_a_farm_that_starts_keeps_one_dial_in_a_busy_relays_queue_and_leaves_a_hung_one(monkeypatch):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    assert len(await dials_of_a_start(answers_until_s=3600)) == 1
+    assert (await dials_of_a_start(answers_until_s=0))[1] < 2.5
+    assert 30 < (await dials_of_a_start(answers_until_s=30))[1] < 52
+
+
+async def test_a_farm_that_full_queues_drop_dials_ever_less_often(monkeypatch):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    assert len(await dials_of_a_start(answers_until_s=3600, dropped_after_s=3)) <= 5
+    assert len(await dials_of_a_start(answers_until_s=0, dropped_after_s=0)) > 15  # as after an outage

@@ -40,6 +40,12 @@ class Dials:
         self._connect, self._on_failure = connect, on_failure
         self._dials: list[Dial] = []
         self._news = asyncio.Event()
+        self.crowded_out = 0  # dials in a row that waited at a live relay, and never had their turn
+
+    @property
+    def queued(self) -> list[Dial]:
+        """Those that a replica's machine has taken, and that wait for their handshakes."""
+        return [dial for dial in self._dials if dial.progress.has_reached and not dial.connection]
 
     @property
     def has_answer(self) -> bool:
@@ -71,20 +77,23 @@ class Dials:
         )
         return True
 
-    async def wait(self, wait_s: float, *, ends_at_failure: bool = False) -> None:
-        """Return once a handshake is complete, or after `wait_s`."""
+    async def wait(self, wait_s: float, *, ends_at_failure: bool = False) -> bool:
+        """Return True once a handshake is complete, or False after `wait_s`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_s):
                 while not self.has_answer:
                     self._news.clear()
                     await self._news.wait()
                     if ends_at_failure:
-                        return
+                        break
+                return True
+        return False
 
     def take(self) -> Dial | None:
         """The earliest dial that has its connection, if any has. The others are then given up."""
         if taken := next((dial for dial in self._dials if dial.connection), None):
             self._dials.remove(taken)
+            self.crowded_out = 0
             self.close()
         return taken
 
@@ -102,6 +111,7 @@ class Dials:
                 self._news.set()
                 await asyncio.Future()
         except OSError as error:
+            self.crowded_out += dial.is_alive
             self._on_failure(dial.address, error)
         finally:
             if dial in self._dials:

@@ -28,6 +28,7 @@ MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
 SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show that the relay has failed
 SLOW_WAY_S = 90.0  # at most, while they show that the way to every relay is slow
+QUEUED = 4  # between probes of a live relay at which a dial waits; in multiples of the patience
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
 
@@ -86,6 +87,8 @@ class Session:
         # The relays that are alive, if datagrams show that this one has failed; None if they can't tell.
         self.find_better: Callable[[str], list[str] | None] = lambda address: None
         self.is_way_slow: Callable[[], bool] = bool  # to every relay, by the same datagrams
+        # Sends a relay a datagram, and returns a test of whether it has answered.
+        self.probe: Callable[[str], Callable[[], bool]] = lambda address: bool
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
@@ -166,7 +169,7 @@ class Session:
         """Dial one more address, and use the first connection that is made, until it ends."""
         if not self._dials.has_answer:
             self._dial_next()
-            await self._dials.wait(STAGGER * self._limits.patience_s, ends_at_failure=True)
+            await self._wait_for_handshake()
         if (dial := self._dials.take()) and dial.connection:
             self._limits.shook_hands(_now_s(), dial.took_s)
             try:
@@ -189,7 +192,26 @@ class Session:
         # At once after one failure, since a round may be waiting; then ever more slowly.
         self._failures += 1
         longest_s = self._limits.patience_s * 2.0 ** min(self._failures - 6, 1)
+        if crowded_out := min(self._dials.crowded_out, 5):  # There are more farms than the queues hold.
+            longest_s = QUEUED * self._limits.patience_s * 2.0 ** (crowded_out - 1)
         await self._dials.wait(self._random.uniform(0, longest_s))
+
+    async def _wait_for_handshake(self) -> None:
+        """Wait briefly; or for as long as a dial is in the queue of a relay that answers datagrams.
+
+        That relay is only busy, as are the others. More dials would slow them all, until none finished.
+        """
+        dials, patience_s = self._dials, self._limits.patience_s
+        look_s = wait_s = STAGGER * patience_s / 2
+        while not await dials.wait(wait_s, ends_at_failure=True):
+            probes = {dial: self.probe(dial.address) for dial in dials.queued}
+            if await dials.wait(look_s, ends_at_failure=True):
+                return
+            for dial, has_answered in probes.items():
+                dial.is_alive |= has_answered()
+            if not any(has_answered() for has_answered in probes.values()):
+                return
+            wait_s = QUEUED * patience_s
 
     def _dial_next(self, but: str = "") -> None:
         """Dial the best address at which there is room for one more attempt."""

@@ -57,6 +57,7 @@ class TickClient:
         keys.on_change, session.on_connection = self._use_keys, self._connected
         session.on_datagram, session.find_better = self.received, self._find_better
         session.is_way_slow = lambda: self.machine.probes.is_way_slow
+        session.probe = self._probe
         self._use_keys()
 
     @property
@@ -170,6 +171,11 @@ class TickClient:
             self._flush()
         can_tell = self.needs_no_connection or probes.has_answered(address)
         return probes.better_than(now_s, address) if can_tell else None
+
+    def _probe(self, address: str) -> Callable[[], bool]:
+        self.machine.ask_for_list(self._uptime_s(), address)
+        self._flush()
+        return lambda: address in self.machine.list_numbers
 
     def _connected(self, address: str, access: DatagramAccess | None) -> None:
         if address:

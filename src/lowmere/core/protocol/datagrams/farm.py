@@ -109,7 +109,12 @@ class FarmDatagrams:
         self.list_numbers = {}
         self.probes.asked(now_s)
         for address in self._sealers:
-            self._send(now_s, Path(address), _Report(kind=Kind.ASKS_FOR_LIST))
+            self.ask_for_list(now_s, address)
+
+    def ask_for_list(self, now_s: float, address: str) -> None:
+        """Ask one replica. It is in `list_numbers` again once it has answered."""
+        self.list_numbers.pop(address, None)
+        self._send(now_s, Path(address), _Report(kind=Kind.ASKS_FOR_LIST))
 
     def received(self, now_s: float, data: bytes) -> Reply | None:
         """What a datagram holds; None unless it is an owner's answer to one of ours."""
