@@ -53,7 +53,7 @@ class Coop:
         caps = (f"{feeder},{self.cap_kw(feeder)}" for feeder in sizes)
         places = ["", *(f"b{number}" for number in range(1, 1 + branches))]  # Each lies in a binary tree.
         sites = (
-            f"{f}-{n},{f},{SHARE_KW},400,100,0.95,0.03,95,{places[n % len(places)]}"
+            f"{f}-{n},{f},{SHARE_KW},400,100,0.95,0.03,95,{places[(n + 1) % len(places)]}"
             for f in sizes
             for n in range(sizes[f])
         )
