@@ -147,11 +147,16 @@ def _under(inputs: PlanInputs, limit_kw: Floats, days_kw: Floats, battery: Batte
 def _best_levels_kw(
     periods: list[DemandPeriod], days_kw: Floats, usual: PlanInputs, battery: BatteryParams
 ) -> list[float]:
-    """For each of a week's periods, the limit with the lowest bill. Each is chosen under those before it."""
-    bought, sold = np.tile(usual[:2], WEEK_DAYS)
-    load_kw, billed = days_kw.ravel(), [each for each in periods if each.holds.any()]
+    """For each of a week's periods, the limit with the lowest bill. Each is chosen under those before it.
 
-    def cost(limit_kw: Floats) -> float:
+    A level is billed even if that week never reaches it, since some later day's charging will.
+    """
+    bought, sold = np.tile(usual[:2], WEEK_DAYS)
+    load_kw = days_kw.ravel()
+
+    def cost(limit_kw: Floats, chosen: DemandPeriod, level_kw: float) -> float:
+        billed = [each for each in periods if each.holds.any() and each is not chosen]
+        billed.append(chosen._replace(least_kw=level_kw))
         limited = _under(usual, limit_kw, days_kw, battery)
         leftover = marginal_values(days_kw, limited, battery, 1, None)[0]
         values = marginal_values(days_kw, limited, battery, DAY, leftover)
@@ -174,7 +179,8 @@ def _best_levels_kw(
             )
             tried_kw = low_kw + max(high_kw - low_kw, 0.0) * _LEVELS
             limits_kw = [np.where(holds, np.minimum(limit_kw, kw), limit_kw) for kw in tried_kw]
-            limit_kw = limits_kw[best := int(np.argmin([cost(each) for each in limits_kw]))]
+            costs = [cost(each, period, kw) for each, kw in zip(limits_kw, tried_kw, strict=True)]
+            limit_kw = limits_kw[best := int(np.argmin(costs))]
             level_kw = tried_kw[best] if best else level_kw  # The peak so far is a floor of its own.
         levels_kw.append(float(level_kw))
     return levels_kw
