@@ -37,7 +37,7 @@ class StorePace:
 
     def answered(self, took_s: float, deadline_s: float, beat_s: float) -> None:
         """Note a stored heartbeat. Time beyond its deadline, and any lag, were ours and not the store's."""
-        if min(took_s - self.lag.busy_s, deadline_s) > _usual_wait_s(beat_s):
+        if min(took_s - self._own_delay_s, deadline_s) > _usual_wait_s(beat_s):
             self._slow_beats = min(2 * self._slow_beats + 1, MOST_SLOW_BEATS)
         else:
             self._slow_beats = max(self._slow_beats - 1, 0)

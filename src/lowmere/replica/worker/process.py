@@ -209,6 +209,7 @@ class Worker:
             if not view.is_upgraded and self._heartbeats.has_seen_upgraded(listed):
                 await mark_upgraded(self._client, view.list_revision, self._pace.write_s)
         except StoreUnavailable as error:
+            self._view_got_s += self._pace.lag.busy_s  # in which we could have heard no answer
             if self._view and _now_s() - self._view_got_s > store_patience_s(self._view):
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
                 self._view = None
