@@ -16,6 +16,10 @@ There the successor hears from no majority either, and waits for a tick that beg
 
 That left a leak. If only the old owner's replica was behind the firewall, its successor did hear from a majority, which knew only of an earlier owner's ticks. Both then asked about one tick, as a test showed.
 So an owner that has reached too few relays also stores each tick in its `SumRecord`, under its fence, before it asks. That is one more write a tick, for such owners alone. Trusting only relays that had seen the previous tick needs no write, but would lapse grants after a slow takeover.
+In the other direction, such an owner still relies on its estimate of when a tick began, which is late by as long as farms' reports take to reach a relay.
+
+A second leak showed on a narrow link, where keepers logged two entries for one tick. Replicas had two relays each, and links were being lost. Each owner had a majority of the replicas, by different relays.
+Now only a replica's first relay reserves ticks. While that relay is down, its replica does not count, as if it were down too. A majority of each replica's relays would also do, but owners would have to agree on how many there are.
 
 That wait used to be only for an inherited epoch. A new owner that dealt afresh could use its predecessor's last tick before any relay had answered (live schedule 282). It now waits too.
 

@@ -17,10 +17,21 @@ from lowmere.core.protocol.messages import (
     TryAnother,
     Welcome,
 )
+from lowmere.core.protocol.relay.messages import Asking, Reserved
 from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
-from lowmere.replica.link.messages import LinkMessage, Registered, Write, key_digest
+from lowmere.replica.link.messages import (
+    Claims,
+    ForOwner,
+    ForRelay,
+    LinkMessage,
+    Registered,
+    Write,
+    key_digest,
+)
 from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.ownership.placement import WorkerId
+from lowmere.replica.relay.process import Relay
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_resignations import FARMS, three_workers
@@ -224,3 +235,23 @@ async def test_a_relay_holds_nothing_for_a_connection_that_the_owner_has_not_adm
     scene.connect("b", impostor := Farm(FARMS[1])).say(SHARE)
     await settle()
     assert not told and not impostor.is_open and scene.farms[1].is_in
+
+
+@pytest.mark.parametrize(("index", "answers"), [(0, [Reserved(7)]), (1, [])])
+async def test_only_a_replicas_first_relay_reserves_ticks_so_two_owners_cannot_both_have_most(
+    scene, index, answers
+):
+    config, inbox, sent = scene.network.relays["a"]._config, asyncio.Queue(), []
+    worker = WorkerId("b", 0, "b:1", "run")
+    (key,) = (each.tls_key for each in config.replica_list_cache().replicas.replicas if each.name == "b")
+
+    async def send(data):
+        sent.extend(decode(data, list[LinkMessage]))
+
+    inbox.put_nowait(encode([Claims(worker, 1.0, {"north": 1}), ForRelay("north", 1, Asking(7))]))
+    scene.create_task(Relay(config, index).serve_worker(key, Wire(send, inbox.get)))
+    await settle()
+    assert (
+        sent
+        and [answer for each in sent if isinstance(each, ForOwner) for answer in each.messages] == answers
+    )

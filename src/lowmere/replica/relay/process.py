@@ -341,8 +341,10 @@ class Relay:
             return
         place, is_first = (claims.worker.replica, claims.worker.index), not worker.claims
         worker.claims, worker.link.beat_s = claims, claims.beat_s
+        reserves = self._place[1] == 0  # One relay speaks for its replica: see `AskedTick`.
         worker.sums = {
-            claim: worker.sums.get(claim) or RelaySums(worker.link, *claim, self._asked[claim[0]])
+            claim: worker.sums.get(claim)
+            or RelaySums(worker.link, *claim, self._asked[claim[0]] if reserves else None)
             for claim in claims.fences.items()
         }
         worker.link.is_local = claims.worker.replica == self._place[0]

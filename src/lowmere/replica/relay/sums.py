@@ -14,7 +14,7 @@ BYTES_PER_FARM = 600  # in a batch, roughly: a share without its masked words
 class RelaySums:
     """Keeps farms' shares, and tells the owner of them once in each turn of the event loop."""
 
-    def __init__(self, link: Link, feeder_id: str, fence: int, asked: AskedTick) -> None:
+    def __init__(self, link: Link, feeder_id: str, fence: int, asked: AskedTick | None) -> None:
         self._link, self._feeder_id, self._fence = link, feeder_id, fence
         self._machine = RelayMachine(asked)
         self._held = 0  # farms' messages that the owner has yet to hear of

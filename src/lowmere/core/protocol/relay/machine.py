@@ -26,8 +26,8 @@ class RelayMachine:
     """Holds the shares of the farms that are connected to one relay, for one owner. It stores nothing."""
 
     def __init__(self, asked: AskedTick | None = None) -> None:
-        """`asked` is the feeder's, and outlives its owners."""
-        self._asked, self._polled = asked or AskedTick(), PolledRelay()
+        """`asked` is the feeder's, and outlives its owners. With none, the relay reserves no ticks."""
+        self._asked, self._polled = asked, PolledRelay()
         self._check: tuple[Check, MaskedSum] | None = None
         self._shares: list[tuple[str, MaskedShare, Reason | None]] = []
         self._answers: list[FromRelay] = []
@@ -43,7 +43,7 @@ class RelayMachine:
         """Take the owner's message. One that is repeated or overtaken changes nothing."""
         match message:
             case Resume() | Asking():
-                self._answers.append(self._asked.from_owner(message))
+                self._answers += [self._asked.from_owner(message)] if self._asked else []
             case HoldShares(feeder_id, check) if (check.round, check.attempt) > self._attempt():
                 keepers = sum(map(len, check.keepers))
                 self._check = check, MaskedSum(sum_context(feeder_id, check), keepers)

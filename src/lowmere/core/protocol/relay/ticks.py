@@ -2,7 +2,8 @@
 
 A keeper answers each tick once, but one member's answer opens its group. So two owners that asked different
 members about one tick could subtract their sums, and read a farm that only one of them counted (P5).
-Each relay reserves a tick for only one owner, and an owner needs that of a majority.
+A relay reserves a tick for only one owner, and an owner needs that of a majority of the replicas. Only each
+replica's first relay reserves any, or two owners could both have a majority, by different relays.
 """
 
 from lowmere.core.protocol.relay.messages import Asking, LastAsked, Reserved, TickFromRelay, TickToRelay
