@@ -33,9 +33,11 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One live loop over a list of constraints, and one record](one-loop-and-one-record.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
+- 2027-01-10: [OpenADR 3 sets a tree of limits, in steps of 5 minutes](openadr-limits-in-five-minute-steps.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [Relays reserve each tick for one owner](relays-reserve-each-tick.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
+- 2027-01-10: [Saying which limit binds, among 10,000](saying-which-limit-binds.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
