@@ -33,6 +33,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One driver of real processes](one-driver-of-real-processes.md)
 - 2027-01-10: [One live loop over a list of constraints, and one record](one-loop-and-one-record.md)
 - 2027-01-10: [One feeder meter vouches for the live sum](one-meter-vouches.md)
+- 2027-01-10: [Every change to a roster goes through one rule, and shares are lowered ahead of it](one-rule-for-rosters.md)
 - 2027-01-10: [OpenADR 3 sets a tree of limits, in steps of 5 minutes](openadr-limits-in-five-minute-steps.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
 - 2027-01-10: [Relays reserve each tick for one owner](relays-reserve-each-tick.md)

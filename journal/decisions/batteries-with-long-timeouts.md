@@ -22,3 +22,13 @@ We expected the second row's rule to be enough. It keeps a dead farm's room from
 **The check** can't watch a battery stop, since any request restarts some timers. So it is silent for the shortest timeout that the device may have, and then for the listed one. It records the first that worked.
 
 **Found on the way.** Huawei's idle is a forced charge of 0 W. With the power's register frozen, stopping it wrote that mode, which started the old power again. A stop now writes no such mode. `tests/drivers/test_faults.py` found it.
+
+**On the real programs,** in real time on a busy machine, with three replicas. Every farm ran the Huawei profile against a Modbus stand-in.
+
+| run | result |
+|---|---|
+| Two meters, 10 farms. All controllers are killed a minute before the quarter-hour ends, and load takes their 346 kW | They charged for 60 s more, and the draw was 135% of the cap. The quarter-hour's mean was 96.9%, and 94.4% before the kill |
+| Live sum, 24 farms. Eight are killed, and the owner 20 s later | The draw never passed 92%. The other 16 later charged nothing. A dead Huawei battery is reserved for at its full power, since it has its own programme |
+| `farm check` with the Victron profile | It passed a 60 s device in 186 s, failed a 75 s one, and refused one that was not listed |
+
+**Not covered.** The room is kept by the live loop. So it does not cover a site's own limit, a branch with no sum, or a feeder whose replicas are down. There a dead controller's battery answers a step in load up to a minute late (L2).
