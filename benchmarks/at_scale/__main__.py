@@ -23,7 +23,6 @@ from benchmarks.at_scale.replica import run_replica
 from benchmarks.at_scale.report import print_report
 from benchmarks.driver.history import MONTH_DAYS, history_bytes
 from lowmere.core.protocol.farm.local import warm_up
-from lowmere.core.protocol.settings import Timings
 from lowmere.lab.fleet.faults import Chances
 from lowmere.provision.folders import Server
 from lowmere.replica.ownership.placement import round_delays
@@ -106,7 +105,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
     whole = min(math.ceil(WHOLE_PART * farms), MOST_WHOLE_FARMS) if given.whole is None else given.whole
     round_s = given.round_s or (3600 if given.light else 120)
     sizes = {feeder_id(number): farms // given.feeders for number in range(given.feeders)}
-    delays = round_delays(sizes, Timings.for_round(round_s).upload_window_s, round_s)
+    delays = round_delays(sizes, round_s)
     starting_s = STARTING_S_PER_FARM_AND_CORE * farms / given.processes / given.farm_parts
     return Plan(
         farms,

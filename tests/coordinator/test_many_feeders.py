@@ -153,7 +153,7 @@ def test_deadlines_are_spread_even_in_a_round_that_opens_as_its_feeder_is_taken(
 
 
 def test_a_large_fleets_rounds_begin_in_turn(play, monkeypatch):
-    monkeypatch.setattr("lowmere.replica.ownership.placement.SPREAD_S_PER_FARM", 1.0)  # as in a large fleet
+    monkeypatch.setattr("lowmere.replica.ownership.placement.SPREAD_S_PER_FARM", 0.25 / len(ROSTER.sites))
 
     async def story(scene):
         machines = [each.machine for worker in scene.workers.values() for each in worker.owners()]
@@ -209,3 +209,17 @@ def test_a_lone_worker_stops_at_once_and_small_feeders_spread_to_workers_that_co
         await asyncio.wait_for(scene.workers["a"].hand_over_all(), 0.01)
 
     play(story, "a")
+
+
+def test_a_takeover_names_a_workers_keys_once_a_beat_and_not_for_each_feeder(play, monkeypatch):
+    async def story(scene):
+        named = []
+        monkeypatch.setattr("lowmere.replica.worker.relay_links.RelayLinks.register", named.append)
+        scene.store.writes.clear()
+        for name in "de":
+            scene.running[name].cancel()
+        await asyncio.sleep(0.1)
+        await scene.until_loaded(most_beats=30)
+        assert 0 < len(named) <= scene.store.writes["workers"]
+
+    play(story)

@@ -74,23 +74,24 @@ def deadline_delays_s(*arguments):
     return {feeder: delays.deadline_s for feeder, delays in round_delays(*arguments).items()}
 
 
-def test_a_large_clusters_rounds_open_evenly_over_half_a_window_and_a_small_ones_at_once():
-    delays = round_delays({f"{number:04}": 100 for number in range(1000)}, 60, 3600).values()
+def test_a_large_clusters_rounds_open_evenly_and_a_small_ones_at_once():
+    delays = round_delays({f"{number:04}": 100 for number in range(1000)}, 3600).values()
     by_second = Counter(each.opening_s for each in delays)
     assert sorted(by_second) == list(range(30)) and max(by_second.values()) <= 34
     assert all(each.opening_s <= each.deadline_s for each in delays)
-    assert round_delays({"a": 900, "b": 900}, 60, 3600)["b"].opening_s == 0
+    assert round_delays({"a": 900, "b": 900}, 3600)["b"].opening_s == 0
 
 
-def test_feeders_deadlines_follow_each_other_by_size_within_half_an_upload_window():
+def test_feeders_deadlines_follow_each_other_by_size_within_a_sixth_of_a_round():
     sizes = {"a": 300_000, "b": 100_000, "c": 200_000}
-    assert list(map(round, deadline_delays_s(sizes, 60, 3600).values())) == [0, 15, 20]
-    assert deadline_delays_s({"a": 900, "b": 900}, 60, 3600)["b"] < 0.3
+    assert list(map(round, deadline_delays_s(sizes, 180).values())) == [0, 15, 20]
+    assert list(map(round, deadline_delays_s(sizes, 3600).values())) == [0, 90, 120]
+    assert deadline_delays_s({"a": 900, "b": 900}, 3600)["b"] < 0.3
 
 
 def test_many_small_feeders_deadlines_are_spread_over_at_most_a_sixth_of_a_round_and_a_few_are_not():
     def last_s(feeders, round_s):
-        return max(deadline_delays_s({str(number): 10 for number in range(feeders)}, 60, round_s).values())
+        return max(deadline_delays_s({str(number): 10 for number in range(feeders)}, round_s).values())
 
     assert last_s(10, 3600) < 0.1 and last_s(1000, 3600) == 198
     assert 590 < last_s(10_000, 3600) <= 600 and last_s(1000, 600) <= 100

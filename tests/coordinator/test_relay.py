@@ -255,3 +255,17 @@ async def test_only_a_replicas_first_relay_reserves_ticks_so_two_owners_cannot_b
         sent
         and [answer for each in sent if isinstance(each, ForOwner) for answer in each.messages] == answers
     )
+
+
+async def test_a_takeovers_claims_route_only_the_feeders_that_changed_owner(scene, monkeypatch):
+    config, inbox, routed = scene.network.relays["a"]._config, asyncio.Queue(), []
+    (key,) = (each.tls_key for each in config.replica_list_cache().replicas.replicas if each.name == "b")
+    relay, route = Relay(config, 0), Relay._route
+    feeders = [relay._feeder(f"f{number}") for number in range(100)]
+    monkeypatch.setattr(relay, "_route", lambda feeder: routed.append(feeder) or route(relay, feeder))
+    steps = [{f"f{number}": 1 for number in range(count)} for count in range(1, 11)] + [{"f0": 2, "f1": 1}]
+    inbox.put_nowait(encode([Claims(WorkerId("b", 0, "b:1", "run"), 1.0, fences) for fences in steps]))
+    scene.create_task(relay.serve_worker(key, Wire(AsyncMock(), inbox.get)))
+    await settle()
+    assert [feeder.owner and feeder.owner[1] for feeder in feeders] == [2, 1, *[None] * 98]
+    assert len(routed) == 10 + 9

@@ -144,13 +144,13 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
     return load
 
 
-def round_delays(sizes: Mapping[str, int], upload_window_s: float, round_s: float) -> dict[str, RoundDelays]:
+def round_delays(sizes: Mapping[str, int], round_s: float) -> dict[str, RoundDelays]:
     """Each feeder's turn. All openings at once would fill the replicas' links, and cost the store its quorum.
 
-    Farms ahead of a feeder delay both its opening and its deadline, by at most half a window. Groups of
-    feeders delay only its deadline, by at most a sixth of a round.
+    Farms ahead of a feeder delay both its opening and its deadline. Groups of feeders delay only its
+    deadline. Neither does by more than a sixth of a round.
     """
-    per_farm_s = min(SPREAD_S_PER_FARM, upload_window_s / 2 / max(sum(sizes.values()), 1))
+    per_farm_s = min(SPREAD_S_PER_FARM, round_s / 6 / max(sum(sizes.values()), 1))
     per_group_s = min(SPREAD_S_PER_GROUP, round_s / 6 / max(len(sizes) // GROUP_FEEDERS, 1))
     delays, farms_ahead = {}, 0
     for ahead, feeder in enumerate(sorted(sizes)):

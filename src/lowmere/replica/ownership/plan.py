@@ -123,7 +123,7 @@ class Planner:
 
     def round_delays(self, view: ClusterView) -> dict[str, RoundDelays]:
         """As `placement.round_delays`."""
-        if (basis := (view.sizes, view.timings.upload_window_s, view.settings.round_s)) != self._delays[0]:
+        if (basis := (view.sizes, view.settings.round_s)) != self._delays[0]:
             self._delays = basis, placement.round_delays(*basis)
         return self._delays[1]
 

@@ -340,6 +340,7 @@ class Relay:
             worker.link.close()
             return
         place, is_first = (claims.worker.replica, claims.worker.index), not worker.claims
+        changes = claims.fences.items() ^ (worker.claims.fences if worker.claims else {}).items()
         worker.claims, worker.link.beat_s = claims, claims.beat_s
         reserves = self._place[1] == 0  # One relay speaks for its replica: see `AskedTick`.
         worker.sums = {
@@ -360,8 +361,9 @@ class Relay:
             if is_back := self._lost.get(place) == claims.worker:
                 del self._lost[place]
             self._tell_of_lost(self._workers.values() if is_back else [worker])
-        for feeder in self._feeders.values():
-            self._route(feeder)
+        # A takeover brings claims for each feeder, so to route all feeders each time would take seconds.
+        for feeder_id in sorted({feeder_id for feeder_id, _ in changes} & self._feeders.keys()):
+            self._route(self._feeders[feeder_id])
 
     def _lose(self, worker: LinkedWorker) -> None:
         worker.link.close()

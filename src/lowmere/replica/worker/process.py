@@ -217,6 +217,7 @@ class Worker:
         finally:
             self._has_missed_a_beat = self._view_turn < self._turns
             self._shed()
+            self.relays.register(self._registered.of(self.owners()))
             self._claim()
             self._meters.follow(self._view)
             self._news.set()
@@ -338,7 +339,7 @@ class Worker:
         return self._ownerships[feeder_id][0] if feeder_id in self._ownerships else None
 
     def _claim(self) -> None:
-        self.relays.claim(self._claims(), self._registered.of(self.owners()))
+        self.relays.claim(self._claims())
 
     def _claims(self) -> wire.Claims:
         view, fences = self._view, {owner.feeder_id: owner.fence for owner in self.owners() if owner.machine}

@@ -118,12 +118,15 @@ class RelayLinks:
             self._wanted = relays
             self._has_news.set()
 
-    def claim(self, claims: wire.Claims, registered: wire.Registered) -> None:
-        """Tell every relay, now and later, what we own. It moves the farms of a feeder that we have left."""
+    def register(self, registered: wire.Registered) -> None:
+        """Tell every relay, now and later, our farms' keys. They are many, so call it only once a beat."""
         if registered != self._registered:
             self._registered = registered
             for relay in self._relays:
                 relay.link.send(registered, len(registered.digests))
+
+    def claim(self, claims: wire.Claims) -> None:
+        """Tell every relay, now and later, what we own. It moves the farms of a feeder that we have left."""
         if claims == self._claims:
             return
         before, self._claims = self._claims.fences, claims
