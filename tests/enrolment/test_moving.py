@@ -56,7 +56,7 @@ async def test_a_farm_moves_to_a_feeder_that_makes_room_for_it_and_its_old_feede
         await until(lambda: not coop.farms("new")["old-1"]["held_kw"])
 
     coop.ask("feeders", "add", "old", 100)  # It goes on from its history, and so uses no round twice (P1).
-    rounds = [each["round"] for each in coop.ask("rounds", "old", "--last=1000")]
+    rounds = [each["round"] for each in coop.ask("rounds", "old", "--last=720")]
     await until(lambda: coop.ask("rounds", "old")[0]["round"] > rounds[0])
     assert not coop.farms("old") and rounds[-1] <= last_round
 
