@@ -249,6 +249,8 @@ def test_a_moved_farm_takes_its_old_share_and_its_own_limits_with_it(coop_of):
     assert [(cap.site_id, cap.cap_kw) for cap in coop.run(list_caps(coop.call, "south"))] == [("b", 30)]
     assert not coop.run(list_caps(coop.call, "north"))
     assert coop.register("south").of("b").key == NEW.key
+    with pytest.raises(UserError, match="has a controller"):
+        coop.run(change_farm(coop.call, "b", FarmChange(installed=False)))
     coop.run(change_farm(coop.call, "b", FarmChange(5)))
     with pytest.raises(UserError, match="old shares of b"):
         coop.run(change_farm(coop.call, "c", FarmChange(151)))

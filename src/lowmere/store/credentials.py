@@ -137,8 +137,9 @@ class Register:
         return {name: each.asked_kw for name, each in self.enrolments.items() if each.asked_kw is not None}
 
     def has_a_controller(self, site_id: str) -> bool:
-        """Whether a farm has joined, and is not revoked."""
-        return (enrolment := self.of(site_id)).key != NEW.key and not enrolment.revoked
+        """Whether a farm has joined, or brought a share from its last feeder, and is not revoked."""
+        enrolment = self.of(site_id)
+        return (enrolment.key != NEW.key or enrolment.held_kw > 0) and not enrolment.revoked
 
     def holders(self, now_s: float) -> list[str]:
         """The farms that may still be using an earlier share."""
