@@ -45,3 +45,10 @@ def test_a_months_peak_ends_with_the_month_even_within_one_plan():
     peaks.draws.record(MONTH.start, np.full(len(MONTH) - 8, 300.0))
     found_kw = limits_kw(HEATER_KW, 16.0, peaks, now=MONTH.stop - 8)
     assert found_kw[:8] == pytest.approx(297) and (found_kw[8:] < HEATER_KW.max()).all()
+
+
+def test_a_level_that_was_reached_is_kept_and_an_overshoot_does_not_raise_it():
+    peaks, steady_kw = PeakPlanner(), 20 + SLOTS % 2 / 100
+    level_kw = limits_kw(steady_kw, 7.0, peaks)[0]
+    peaks.draws.record(MONTH.start, np.full(28 * DAY, 1.005 * level_kw))
+    assert limits_kw(steady_kw, 7.0, peaks, now=MONTH.start + 28 * DAY)[0] == pytest.approx(level_kw)

@@ -86,13 +86,17 @@ class PeakPlanner:
             coming_kw = forecast.from_reading(demand_kw, week.solar_kw, reading, *FADES)
         # A farm's first day of readings is taken up as it comes.
         chosen_for, room_kw = (now // DAY, week.known // 8, tariff, battery), inputs.import_limit_kw.mean()
+        earlier_kw = self._levels_kw if tariff in self._chosen_for else {}
         if chosen_for != self._chosen_for or room_kw > MORE_ROOM * self._room_kw:
             self._chosen_for, self._room_kw, self._levels_kw = chosen_for, float(room_kw), {}
         for month in tariff.months(day):
             if month not in self._levels_kw:
                 usual = _usual_inputs(inputs, outlook, now)
                 periods = self._weeks_periods(tariff, month, now)
-                self._levels_kw[month] = _best_levels_kw(periods, days_kw, usual, battery)
+                # A level that it has reached is paid for, and needs no margin, since it does not creep.
+                paid_kw = np.minimum(earlier_kw.get(month, 0.0), [each.least_kw for each in periods])
+                levels_kw = np.maximum(_best_levels_kw(periods, days_kw, usual, battery), paid_kw)
+                self._levels_kw[month] = levels_kw.tolist()
             for charge, best_kw in zip(tariff.charges, self._levels_kw[month], strict=True):
                 level_kw = max(best_kw, (1 - MARGIN) * self._billed_kw(tariff, charge, month, now))
                 holds, load_kw = tariff.holds(charge, month, day), float(coming_kw[:, 0].min())
