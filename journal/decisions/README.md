@@ -14,6 +14,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [A battery's long timeout is listed, and its energy is kept free](batteries-with-long-timeouts.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
+- 2027-01-10: [Curtailing while export costs money, paid for by grants](curtailing-for-a-price.md)
 - 2027-01-10: [Demand charges: a peak limit and a reserve, on the planner that we had](demand-charges.md)
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
@@ -40,6 +41,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Saying which limit binds, among 10,000](saying-which-limit-binds.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
+- 2027-01-10: [Sizing batteries by real studies of sample weeks](sizing-batteries.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
 - 2027-01-10: [What shortened a round after its deadline, and what is left](the-rounds-turnaround.md)

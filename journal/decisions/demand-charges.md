@@ -43,3 +43,30 @@ The first try chose limits far too high, such as 100 kW where 51 could be held: 
 | no 1% margin under the peak | .875 | .901 | .858 | .744 | .765 | .829 |
 
 The margin stays, since the model's loads are steady and never overshoot. At the third row of the first table, the trained model's scenarios in place of the raw days gave .772, and a reserve with nothing added .749.
+
+## In `lowmere study`
+
+Two meters, an outside scorer, one run each, on a busy machine. None had a breach. Each row has those above it.
+
+| | January, seed 2 | seed 3 | 60 dairy farms | 16 homes | summer | seed 5: January | seed 5: 200 dairy farms |
+|---|---|---|---|---|---|---|---|
+| no demand charges in the plan | | | | | | .37 | .62 |
+| as in the model | .774 | .788 | .847 | | | .785 | .837 |
+| the level is chosen again when the room grows | .807 | .803 | .876 | | | .807 | .868 |
+| the learned forecaster, which came meanwhile; and the highest level tried asks for no shaving | .795 | .792 | | .707, **one worse off** | .722 | | |
+| a level is billed even if the rerun never reaches it | .799 | .795 | .876 | .739 | .742 | .798 | .870 |
+| a level that was reached needs no margin | .804 | .797 | | .741 | | .803 | |
+
+- The model missed the largest loss: a level that was chosen at boot, with no room, held the farm at its lowest peak for a day.
+- The home that lost had a 220 kW storage heater. A limit of 239 kW looked free, since the rerun's battery was always full before the heater started.
+- The fifth row under `no-forecaster` got .807 and .803, so the forecaster costs about 0.008 here. I did not find why. Without the higher top level it got .795 and .798.
+- The last row was first tried in the model, where it gained 0.003 to 0.006 on all five fleets. I built it after seed 5 had fallen just short of 0.80. That target is met by less than one run's noise.
+- At the fourth row with no meter, 30 homes got .761 and the businesses in summer .719, with no farm worse off.
+
+A second round of the model, on the product's own code, had a mean of .820. Nothing else was clear enough to build: a finer search of levels .827, a reserve of 5% .827, one that grows with the price .820, one of 15% of each load .821, one by the spread of daily peaks .812, and rule 3 by the second best day .829, which lost on both sets of businesses.
+
+## What it costs
+
+Without a demand charge, a week of 16 homes was dispatched identically before and after. With one, a farm's round and four plans took 5.7 ms an hour against 5.2, as means of three runs. The process has 1.8 MB more compiled code, of 180, and the month's draws take 12 KB.
+
+The real farm's program, on a load that jumps between 10 and 65 kW six times a quarter-hour, kept under a peak of 40 kW with a battery up to 6 s late. The highest of 28 quarter-hours was 40.25 at 15 s, and 40.59 at 30 s.
