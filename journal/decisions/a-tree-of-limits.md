@@ -29,11 +29,13 @@ These are shares of the optimum for 200 synthetic dairies over 14 days, with the
 | as first built | 0.774 | 0.752 |
 | floors weighed by depth | 0.798 | 0.781 |
 
-The first run never took the feeder over 0.87 of its cap. A farm with a mean of 212 kW had 92% of its transformer's cap as its connection. That branch chose a floor of 1,096 kW for it, to keep its own guard small, and the difference then lifted the spur's sum and the feeder's too. `guard_for` now counts a floor once for each branch that it is under, which made it 562 kW. Counting the feeder as well would change flat branches, and was not tried.
+On seed 5, with meters, it earned 0.859. The first run never took the feeder over 0.87 of its cap. A farm with a mean of 212 kW had 92% of its transformer's cap as its connection. That branch chose a floor of 1,096 kW for it, to keep its own guard small, and the difference then lifted the spur's sum and the feeder's too. `guard_for` now counts a floor once for each branch that it is under, which made it 562 kW. Counting the feeder as well would change flat branches, and was not tried.
 
 The small groups pay the most. In the first run, the transformer of 12 saved half of what its farms would alone, and that of 5 under a quarter.
 
 Flat branches are as they were: 32 rounds of the same fleet with four of them gave the same dispatch, byte for byte, with meters and without.
+
+Three replicas of the last release, with nine farms on a branch, were upgraded in turn while it charged. The branch's 5-second means stayed between 489 and 515 kW, of 700. A transformer of three was then put inside it. Its farms did not charge until they too were upgraded, and then drew 196 of 330 kW. An earlier trial left them at 80 kW two minutes after their restart, with the branch above them full.
 
 One feeder of 10,000 farms and 2,000 branches, all with export caps, took 2.3 s of one core to work out, check and encode a round's limits. Its stored inputs were 1.4 MB, and the longest message to a farm 1.4 KB.
 
