@@ -49,3 +49,57 @@ The vote can't merge these weights: it fades to zero in three days, and holidays
 | *a week's readings, and the shared weights* | *+.096* | *+.058, +.097* | *+.018* |
 
 Nearly all of it is on the first day. The neighbours' sun, a ratio in place of a difference, and other priors each moved it by under .001.
+
+## In the product
+
+No run had a breach or a farm worse off. `frozen` gives the figures that it gave before.
+
+| 29 businesses in summer, of the optimum | seed 1 | 2 | 5 | 7 |
+|---|---|---|---|---|
+| `frozen` | .818 | .854 | .834 | .833 |
+| `default` | .848 | .884 | .868 | .863 |
+
+The seeds change batteries, sun and faults, but not the loads. That fleet's loads were looked at once in the model, while features were being chosen.
+
+| seed 1 | of the optimum | saving in the scored half |
+|---|---|---|
+| `default` | .8475 | 1,038 |
+| `equal-weights` | .8470 | 1,038 |
+| `local-forecaster`: holidays, the feeder's days and a farm's own fit, with no merge of weights | .8448 | 1,038 |
+| `default`, with 15% of farms lying in every round | .8474 | 1,038 |
+| `penalty`, the weighted mean | .8451 | 1,054 |
+| `fedavg` | .8426 | 1,048 |
+
+**So the weights by reward less violation earn nothing that can be measured, and merging the forecaster earns at most .003 where every farm has its own history.** The gain comes from the calendar and the fit. The merge matters to a farm that has yet to see a holiday, which in the model gained .009 of its first week from the shared weights.
+
+| other fleets | `no-forecaster` | `default` |
+|---|---|---|
+| businesses in January, seeds 3 and 4 | .735, .743 | .730, .738 |
+| the same with two meters; and with demand charges too | .919; .803 | .914; .798 |
+| 30 autumn homes; with a hostile farm | .642; .600 | .643; .598 |
+| 30 winter homes | .691 | .692 |
+| dairy farms: 30 on a market; 40 with a cheap window | .970; .799 | .969; .799 |
+
+January loses .005 every time. Its history is the week after Christmas, from which the farms learn a weight of 0.6 on `surprise`, against about 0.2 in summer. That may be the cause, but it was not shown.
+
+### New farms: the target of +0.04 is missed
+
+Three farms of about 30 had no readings, in three draws on each of six fleets. The figures are their first week's money, over what the same farms saved with a week's readings.
+
+| | businesses, three spans | autumn homes | winter homes | dairy | mean |
+|---|---|---|---|---|---|
+| `frozen` | .970, .956, 1.002 | .972 | .995 | .976 | .978 |
+| `default` | .979, 1.011, .997 | .973 | 1.011 | .995 | .994 |
+
+That is +.016, where a whole week of readings would give +.022. The model promised +.075. I guess that it overstates the loss, since on a real feeder the reserve for unread farms takes much of the first day's room under either rule. The first day gains .028 of the week, and the second gives .005 back.
+
+### Cost
+
+| | before | after |
+|---|---|---|
+| a farm's training and bids, in turn in one process, of a round of about 9 ms | 1.9 ms | 2.6 ms |
+| one plan | 0.19 ms | 0.23 ms |
+| a study of three weeks, two pairs | 179 s, 190 s | 209 s, 196 s |
+| the owner's merge of 10,000 updates | 6 ms | 14 ms |
+
+A round adds about 200 bytes to a farm's line, or 0.15 MB a month. A farm keeps 488 bytes more, and its process's peak memory did not change measurably.
