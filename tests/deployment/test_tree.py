@@ -94,7 +94,7 @@ async def held_by_events(coop):
         await serving.aclose()
         owner, was = await asyncio.to_thread(coop.owner_of, "feeder"), max(fences())
         coop.replicas[int(owner.removeprefix("replica-"))].kill()
-        await until(lambda: min(fences()) > was and is_charging_under_each(), 300)
+        await until(lambda: min(fences()) > was, 300)  # Charging may then wait for the next quarter-hour.
         recorded = len(history)
         await until(lambda: len(history) > recorded + 80)
         return before, history
