@@ -13,13 +13,13 @@ from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
 from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
-from lowmere.replica.ownership.patience import SLOW_BEATS
+from lowmere.replica.ownership.patience import SLOW_BEATS, Patience
 from lowmere.runtime.pki.tls import trusting
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
 
 
-async def outlives_s(gaps_s: list[float]) -> float:
+async def outlives_s(gaps_s: list[float], patience: Patience | None = None) -> float:
     """For how long a link with beats of 1 s lasts in silence, after hearing its peer at these gaps."""
     loop, heard_s = asyncio.get_running_loop(), []
 
@@ -29,6 +29,7 @@ async def outlives_s(gaps_s: list[float]) -> float:
         return encode([])
 
     link = Link(Wire(lambda data: asyncio.sleep(0), receive), beat_s=1.0)
+    link.patience = patience or link.patience
     await link.run(print)
     assert not gaps_s
     return loop.time() - heard_s[-1]
@@ -39,6 +40,12 @@ async def test_a_link_that_keeps_outliving_silences_outlives_longer_ones_but_not
     assert await outlives_s([3.9] * 3 + [7] * 3 + [20]) > 20
     assert await outlives_s([3.9]) <= SILENT_BEATS + 1
     assert await outlives_s([3.9] * 3 + [0.9] * 2 * SLOW_BEATS) <= SILENT_BEATS + 1
+
+
+async def test_a_link_that_keeps_being_lost_and_made_again_is_given_longer():
+    patience = Patience()
+    lasted_s = [await outlives_s([2.9], patience) for _ in range(5)]
+    assert lasted_s[0] <= SILENT_BEATS + 1 and lasted_s[-1] > 3 * SILENT_BEATS
 
 
 @pytest.mark.parametrize("is_reached", [True, False])

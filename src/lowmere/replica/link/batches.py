@@ -92,8 +92,7 @@ class Link:
         self._paced: asyncio.TimerHandle | None = None
         self._batch: list[LinkMessage] = []
         self._batch_bytes = self._unsent_bytes = self._silent_beats = 0
-        self._beats = 0
-        self._patience = Patience()
+        self.patience = Patience()  # Give it that of the last link between the same two processes.
         self._sealed: deque[bytes] = deque()
         self._writes: dict[bytes, tuple[int, Write]] = {}  # in the batch, by frame, with their places
         self._last_place: dict[int, int] = {}  # in the batch, of each session's last frame
@@ -193,7 +192,7 @@ class Link:
         spent_s = 0.0  # since it last let other work run
         while True:
             data = await self._wire.receive()
-            self._patience.heard(self._beats, self._silent_beats - 1)
+            self.patience.heard(self._silent_beats - 1)
             self._silent_beats, later = 0, deque[LinkMessage]()
             for message in _read_batch(data):
                 if not (is_urgent(message) or is_of_meter(message)):
@@ -222,15 +221,15 @@ class Link:
                     self._has_room.set()
 
     def _allowed_beats(self) -> float:
-        return self._patience.beats(self._beats, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
+        return self.patience.beats(self.beat_s, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
 
     async def _beat(self) -> None:
         """It counts its own beats and not the time, so a pause of this process ends no link."""
         while self._silent_beats < self._allowed_beats():
-            self._beats += 1
             self._silent_beats += 1
             self._has_work.set()
             await sleep_to_multiple(max(self.beat_s, LEAST_BEAT_S))
+        self.patience.heard(self._silent_beats)
 
 
 async def _until_broken(body: Awaitable[object]) -> None:

@@ -2,7 +2,7 @@
 
 A peer that keeps outliving silences is slow. Giving it up would move its feeders and farms to others, and so
 slow them too. One pause shows nothing. So it may be silent SLOW_MARGIN times as long as the shortest of its
-last SLOW_SILENCES, while those are all within SLOW_BEATS.
+SLOW_SILENCES longest silences within SLOW_BEATS.
 """
 
 import asyncio
@@ -17,21 +17,27 @@ LEAST_MISSED = 2  # beats, for a silence
 
 
 class Patience:
-    """One peer's recent silences. Times are in beats."""
+    """One peer's recent silences, each as long as the beats that it missed. Times are the event loop's."""
 
     def __init__(self) -> None:
-        self._silences: deque[tuple[float, float]] = deque(maxlen=SLOW_SILENCES)  # each one's end and length
+        self._silences: deque[tuple[float, float]] = deque(
+            maxlen=SLOW_BEATS // LEAST_MISSED
+        )  # each one's end and length
 
-    def heard(self, beat: float, missed: float) -> None:
+    def heard(self, missed: float) -> None:
         """Note a sign of life, after so many beats with none."""
         if missed >= LEAST_MISSED:
-            self._silences.append((beat, missed))
+            self._silences.append((asyncio.get_running_loop().time(), missed))
 
-    def beats(self, beat: float, usual: float) -> float:
+    def beats(self, beat_s: float, usual: float) -> float:
         """After how many silent beats to give the peer up."""
-        recent = [missed for ended, missed in self._silences if beat < ended + SLOW_BEATS]
-        slow = min(SLOW_MARGIN * min(recent), MOST_SILENT_BEATS) if len(recent) == SLOW_SILENCES else 0
-        return max(usual, slow)
+        now_s = asyncio.get_running_loop().time()
+        while self._silences and now_s >= self._silences[0][0] + SLOW_BEATS * beat_s:
+            self._silences.popleft()
+        if len(self._silences) < SLOW_SILENCES:
+            return usual
+        slow = SLOW_MARGIN * sorted(missed for _, missed in self._silences)[-SLOW_SILENCES]
+        return max(usual, min(slow, MOST_SILENT_BEATS))
 
 
 @dataclass
@@ -55,6 +61,6 @@ class SlowWorkers:
         if not (seen := self._seen.get(worker.name)) or seen.run != worker.run:
             seen = self._seen[worker.name] = _Seen(worker.run, revision, now_s)
         if revision != seen.revision:
-            seen.patience.heard(now_s / self.beat_s, (now_s - seen.at_s) / self.beat_s - 1)
+            seen.patience.heard((now_s - seen.at_s) / self.beat_s - 1)
             seen.revision, seen.at_s = revision, now_s
-        return now_s - seen.at_s < self.beat_s * seen.patience.beats(now_s / self.beat_s, 0)
+        return now_s - seen.at_s < self.beat_s * seen.patience.beats(self.beat_s, 0)

@@ -39,6 +39,7 @@ from lowmere.replica.link import messages as wire
 from lowmere.replica.link.batches import LEAST_BEAT_S, Link, Wire
 from lowmere.replica.link.gateway import PeerSocket, RateLimitedLog, frame
 from lowmere.replica.link.greeting import OtherFormat, read_greeting, read_message
+from lowmere.replica.ownership.patience import Patience
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
@@ -76,6 +77,7 @@ class Relay:
         self._enrolment_key, self._kept = bytes.fromhex(config.enrolment_key), config.replica_list_cache()
         self._workers: dict[tuple[str, int], LinkedWorker] = {}  # by replica and index
         self._lost: dict[tuple[str, int], WorkerId] = {}
+        self._patience: dict[tuple[str, int], Patience] = {}  # with each worker, from one link to the next
         self._feeders: dict[str, RelayedFeeder] = {}
         self._asked: defaultdict[str, AskedTick] = defaultdict(AskedTick)  # by feeder
         self._pong = frame(Pong())
@@ -355,6 +357,7 @@ class Relay:
         if is_first and claims.takes_datagrams:
             worker.link.send(OffersDatagrams())
         if is_first:
+            worker.link.patience = self._patience.setdefault(place, worker.link.patience)
             if earlier := self._workers.pop(place, None):
                 self._lose(earlier)
             self._workers[place] = worker

@@ -21,6 +21,7 @@ from lowmere.replica.link.coalescing import MANY_FARMS, PACE_S
 from lowmere.replica.link.gateway import WORKERS_PATH, RateLimitedLog
 from lowmere.replica.link.peer import ShareHolder
 from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.ownership.patience import Patience
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
@@ -168,7 +169,7 @@ class RelayLinks:
                 task.cancel()
 
     async def _keep_linked(self, address: str, replica: str) -> None:
-        retry_s, loop = FIRST_RETRY_S, asyncio.get_running_loop()
+        retry_s, loop, patience = FIRST_RETRY_S, asyncio.get_running_loop(), Patience()
         while True:
             dialled_s = loop.time()
             with contextlib.suppress(OSError):
@@ -176,6 +177,7 @@ class RelayLinks:
                     async with _connect_timeout():
                         stream = await stack.enter_async_context(self._connect(address))
                     link = Link(stream, self._claims.beat_s)
+                    link.patience = patience
                     await self._serve(_LinkedRelay(replica, f"{replica}/{next(self._numbers)}", link))
                     log.info("lost the link to the relay at %s", address)
             if loop.time() > dialled_s + LONGEST_RETRY_S:
