@@ -55,7 +55,7 @@ Two meters, an outside scorer, one run each, on a busy machine. None had a breac
 | the level is chosen again when the room grows | .807 | .803 | .876 | | | .807 | .868 |
 | the learned forecaster, which came meanwhile; and the highest level tried asks for no shaving | .795 | .792 | | .707, **one worse off** | .722 | | |
 | a level is billed even if the rerun never reaches it | .799 | .795 | .876 | .739 | .742 | .798 | .870 |
-| a level that was reached needs no margin | .804 | .797 | | .741 | | .803 | |
+| a level that was reached needs no margin | .804 | .797 | | .741 | | .803 | .871 |
 
 - The model missed the largest loss: a level that was chosen at boot, with no room, held the farm at its lowest peak for a day.
 - The home that lost had a 220 kW storage heater. A limit of 239 kW looked free, since the rerun's battery was always full before the heater started.
