@@ -30,6 +30,7 @@ from tests.scale_check.plan import SAMPLE_S, Run, feeder_id, number_in, short_di
 from tests.scale_check.records import Records
 
 LAST_READ_S = 60.0  # A replica that was paused must first catch up.
+READERS = 16
 
 
 async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
@@ -128,10 +129,16 @@ async def _record_sums(run: Run, number: int, store: Client, records: Records) -
 
 
 async def _record_rounds(run: Run, store: Client, records: Records) -> None:
+    """What is not read in time counts as unpublished, and as a wrong outcome at any farm that saved it."""
+    feeders = iter(range(run.plan.feeders))
+
+    async def read() -> None:
+        for feeder in feeders:
+            for found in await persist(lambda _, feeder=feeder: read_evidence(store, feeder_id(feeder))):
+                version = found.version or 0, short_digest(found.policy_sha256 or "0")
+                farms = len(found.counted), len(found.checked)
+                records.add("rounds", feeder, found.round, *version, *farms, found.uploads_due_s)
+
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(LAST_READ_S):
-            for feeder in range(run.plan.feeders):
-                for found in await persist(lambda _, feeder=feeder: read_evidence(store, feeder_id(feeder))):
-                    version = found.version or 0, short_digest(found.policy_sha256 or "0")
-                    farms = len(found.counted), len(found.checked)
-                    records.add("rounds", feeder, found.round, *version, *farms, found.uploads_due_s)
+            await asyncio.gather(*(read() for _ in range(READERS)))

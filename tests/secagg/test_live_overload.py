@@ -176,3 +176,24 @@ def test_a_repair_waits_while_other_feeders_deals_fill_the_window_and_is_not_mad
         assert bool(feeder.run(6)[2:]) != is_silent and feeder.deals == 1
     feeder.owner.deals._window.leave(other)
     assert feeder.run(2) and feeder.deals == 2
+
+
+def test_a_stock_costs_the_window_no_look_at_the_feeders_that_still_wait_in_line():
+    class Waiting:
+        least_window, awaited, looks = 0.01, 0, 0
+
+        def awaited_stocks(self, now_s):
+            self.looks += 1
+            return self.awaited
+
+        def send_deals(self, now_s, most):
+            self.awaited += most
+            return most
+
+    window, (first, *others) = DealWindow(), [Waiting() for _ in range(100)]
+    for dealer in first, *others, *[first] * 50:
+        window.serve(0.0, dealer)
+    assert first.awaited and {(each.awaited, each.looks) for each in others} == {(0, 1)}
+    window.leave(first)
+    window.serve(0.0, others[5])
+    assert others[0].awaited == first.awaited and window.is_taken(0.0, others[5])

@@ -33,7 +33,9 @@ class DealWindow:
     """Serves feeders in the order that they came, so that under overload one after another gets its sum."""
 
     def __init__(self) -> None:
-        self._dealers: dict[Dealer, None] = {}  # that await stocks, or may have farms to ask
+        self._dealers: dict[Dealer, float] = {}  # that await stocks or may ask, with their least windows
+        # Those that may await stocks. The others can be hundreds, and are not looked at for each stock.
+        self._asking: dict[Dealer, None] = {}
         self._came_s: deque[float] = deque()
 
     def stock_came(self, now_s: float) -> None:
@@ -42,26 +44,31 @@ class DealWindow:
 
     def serve(self, now_s: float, dealer: Dealer) -> None:
         """Put this feeder in line, unless it is, and give out whatever room there is."""
-        self._dealers.setdefault(dealer)
-        awaited = {each: each.awaited_stocks(now_s) for each in self._dealers}
+        self._dealers[dealer] = dealer.least_window
+        self._asking.setdefault(dealer)
+        awaited = {each: count for each in self._asking if (count := each.awaited_stocks(now_s))}
+        self._asking = dict.fromkeys(awaited)
         room = self._room(now_s, sum(awaited.values()))
-        for each, count in awaited.items():
+        for each in list(self._dealers):
             if room <= 0:
                 return
             room -= (sent := each.send_deals(now_s, room))
-            if not sent and not count:
+            if sent:
+                self._asking[each] = None
+            elif each not in awaited:
                 self.leave(each)
 
     def is_taken(self, now_s: float, dealer: Dealer) -> bool:
         """Whether other feeders' deals fill the window."""
-        return self._room(now_s, sum(e.awaited_stocks(now_s) for e in self._dealers if e is not dealer)) <= 0
+        return self._room(now_s, sum(e.awaited_stocks(now_s) for e in self._asking if e is not dealer)) <= 0
 
     def leave(self, dealer: Dealer) -> None:
         """Take a feeder out of the line."""
         self._dealers.pop(dealer, None)
+        self._asking.pop(dealer, None)
 
     def _room(self, now_s: float, awaited: int) -> int:
         while self._came_s and not now_s - QUEUE_S <= self._came_s[0] <= now_s:
             self._came_s.popleft()
-        start = int(min(sum(each.least_window for each in self._dealers), LARGEST_START))
+        start = int(min(sum(self._dealers.values()), LARGEST_START))
         return max(LEAST_WINDOW, start, len(self._came_s)) - awaited
