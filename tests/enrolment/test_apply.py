@@ -276,6 +276,47 @@ def test_one_bad_feeder_stops_the_whole_apply_before_any_write(coop_of, monkeypa
     assert coop.store.items == before
 
 
+@pytest.mark.parametrize(
+    ("later", "why"),
+    [
+        ((replace(NORTH, cap_kw=120.0), replace(SOUTH, cap_kw=150.0)), "cap_kw 150 -> 200"),
+        ((NORTH, replace(SOUTH, metered=True)), "metered 1 -> 0"),
+        ((NORTH, feeder("south", 200, farm("c", 20.0))), "share_kw 20 -> 50"),
+        ((NORTH, feeder("south", 200, farm("c", 50.0), farm("d"))), "remove farm d"),
+        ((NORTH, feeder("south", 200)), "add farm c"),
+        ((NORTH,), "add feeder south"),
+    ],
+)
+def test_a_stale_export_undoes_nobodys_later_change_unless_the_user_insists(coop_of, tmp_path, later, why):
+    coop = coop_of(NORTH, SOUTH)
+    export(coop, folder := tmp_path / "stale")
+    coop.apply(*later)
+    for feeder_id in coop.rosters():
+        coop.confirm(feeder_id)
+    before = dict(coop.store.items)
+    with pytest.raises(UserError, match=f"(?s){why}.*--insist"):
+        apply(coop, folder, consent=True)
+    assert coop.store.items == before
+    apply(coop, folder, consent=True, insist=True)
+    assert coop.rosters() == by_id(NORTH, SOUTH)
+
+
+def test_an_export_can_be_edited_and_applied_again_and_again_also_while_a_feeder_waits(coop_of, tmp_path):
+    coop = coop_of(NORTH, SOUTH)
+    export(coop, folder := tmp_path / "own")
+
+    def apply_edited(*feeders):
+        for path in coop.folder(*feeders).glob("*.csv"):
+            path.replace(folder / path.name)
+        return apply(coop, folder, consent=True)
+
+    swapped, grown = feeder("north", 100, farm("a", 20.0), farm("b", 80.0)), replace(SOUTH, cap_kw=300.0)
+    assert apply_edited(swapped, grown).waiting
+    coop.confirm("north")
+    for feeders in (swapped, SOUTH, MILL), (swapped,), (swapped, grown):
+        assert not apply_edited(*feeders).waiting and coop.rosters() == by_id(*feeders)
+
+
 def test_a_change_that_came_after_the_dry_run_is_not_undone(coop_of):
     coop = coop_of(NORTH)
 

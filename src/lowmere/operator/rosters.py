@@ -12,6 +12,7 @@ from lowmere.core.grid.roster_diff import Difference, differences, homes_of, sum
 from lowmere.core.grid.site import Feeder
 from lowmere.errors import UserError
 from lowmere.operator.connection import UNCHANGED, Connection, segment
+from lowmere.provision.exported_rows import note_rows, renew_note, undoing
 from lowmere.provision.roster_folder import RosterFolder, write_folder
 from lowmere.replica.answers.rosters import (
     MOST_FARMS,
@@ -57,6 +58,7 @@ def export(connection: Connection, folder: Path) -> Exported:
     """Writes feeders.csv, sites.csv and branches.csv into a folder that has none of them."""
     feeders = [each.roster for each in read_stored(connection).values()]
     write_folder(folder, feeders)
+    note_rows(folder, feeders)
     farms, branches = sum(len(each.sites) for each in feeders), sum(len(each.branches) for each in feeders)
     return Exported(str(folder), len(feeders), branches, farms)
 
@@ -75,9 +77,14 @@ def apply(
     listed, stored = RosterFolder.read(folder), read_stored(connection)
     before = {feeder_id: each.roster for feeder_id, each in stored.items()}
     after = listed.over(before, {site_id for each in stored.values() for site_id in each.joined})
-    for warning in listed.review(before, after.values()).conclude(insist):
+    found, review = differences(before, after), listed.review(before, after.values())
+    review.doubts += [
+        f"{folder} is out of date, and would undo a later change: {each}. Export again, into a new folder."
+        for each in undoing(folder, before, found)
+    ]
+    for warning in review.conclude(insist):
         connection.tell(f"Warning: {warning}")
-    found, groups = differences(before, after), _groups(stored, after)
+    groups = _groups(stored, after)
     trial = _Sending(connection, f"rosters?insist={str(insist).lower()}&dry_run=true")
     trial.send(groups)
     plan = Applied(found, trial.notes, trial.waiting)
@@ -103,6 +110,8 @@ def apply(
         how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
         error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
         raise
+    unchanged = [each for name, each in before.items() if name in sending.waiting]
+    renew_note(folder, unchanged + [each for name, each in after.items() if name not in sending.waiting])
     return Applied(found, sending.notes, sending.waiting)
 
 

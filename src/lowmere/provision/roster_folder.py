@@ -41,12 +41,13 @@ def write_folder(folder: Path, feeders: Sequence[Feeder]) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         for name, (columns, things) in tables.items():
             rows = (figures_of(thing) | {"feeder_id": feeder.feeder_id} for feeder, thing in things)
-            cells = ([_cell(row[column]) for column in columns] for row in rows)
+            cells = ([as_cell(row[column]) for column in columns] for row in rows)
             csv.writer(text := io.StringIO(), lineterminator="\n").writerows([columns, *cells])
             write_atomically(folder / name, text.getvalue().encode())
 
 
-def _cell(value: object) -> str:
+def as_cell(value: object) -> str:
+    """A figure as the files have it."""
     if isinstance(value, int | float):
         return repr(float(value)).removesuffix(".0")
     return "" if value is None else as_text_cell(str(value))
