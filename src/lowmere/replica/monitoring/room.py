@@ -22,5 +22,6 @@ class UnseenRoom(Struct, frozen=True):
         )
         if self.without_solar_kw is not None:
             text += f". That falls to {self.without_solar_kw:.0f} kW if the farms not yet heard have no solar"
-        text += f". One feeder meter frees {self.one_meter_frees_kw:.0f} kW of that"
+        if self.one_meter_frees_kw:  # A replica of the last release doesn't say.
+            text += f". One feeder meter frees {self.one_meter_frees_kw:.0f} kW of that"
         return text + ". Two feeder meters would free it, and would pay off" * self.meters_would_pay
