@@ -96,3 +96,23 @@ async def test_none_is_stored_while_a_replica_may_be_too_old_to_read_it(scene):
 
 def test_no_route_outside_the_api_is_open_to_it():
     assert all(each.path.startswith("/api/v1/") for each in ROUTES if each.for_networks)
+
+
+async def remove_feeder(scene, feeder_id: str) -> list[str]:
+    """Removes it as `apply` does, and returns the notes."""
+    listed = (await scene.must("GET rosters"))["rosters"]
+    (digest,) = (each["digest"] for each in listed if each["roster"]["feeder_id"] == feeder_id)
+    body = {"groups": [[{"feeder_id": feeder_id, "roster": None, "replaces": digest}]]}
+    return (await scene.must("POST rosters", body))[0]["notes"]
+
+
+@pytest.mark.parametrize(("kept", "status"), [([], 401), (["feeder"], 403)])
+async def test_a_removed_feeder_leaves_its_logins_so_they_never_reach_a_later_one(scene, kept, status):
+    await scene.must("POST feeders", {"feeder_id": "gone", "cap_kw": 900})
+    account = {"name": "grid", "role": "network", "feeders": [*kept, "gone"]}
+    token = (await scene.must("POST operators", account))["token"]
+    assert "grid" in " ".join(await remove_feeder(scene, "gone"))
+    assert (await scene.ask("GET feeders/gone/caps", token=token))[0] == status  # A 404 names other feeders.
+    await scene.must("POST feeders", {"feeder_id": "gone", "cap_kw": 900})
+    assert (await scene.ask("POST feeders/gone/caps", {"cap_kw": 500}, token=token))[0] == status
+    assert [each["feeders"] for each in await scene.must("GET operators")][1:] == [kept] * bool(kept)

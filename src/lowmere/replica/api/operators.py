@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.answers.logins import ListedAuditEntry, NewToken, OperatorAccount
 from lowmere.replica.api.caller import revision_base
-from lowmere.replica.api.feeders import named_feeders
+from lowmere.replica.api.feeders import read_sizes
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, read_changes
@@ -47,19 +47,19 @@ async def store_revision(call: RequestContext) -> int:
 @routes.get("/api/v1/operators", role="viewer")
 async def list_operators(call: RequestContext) -> list[OperatorAccount]:
     """Who may log in."""
-    return [OperatorAccount(each.name, each.role, each.feeders) for each in await _operators(call)]
+    return [OperatorAccount(each.name, each.role, each.feeders) for each in await operators_of(call)]
 
 
 @routes.post("/api/v1/operators", role="operator")
 async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
     """Give someone a token of their own."""
-    operators = await _operators(call)
+    operators = await operators_of(call)
     if any(each.name == body.name for each in operators):
         raise Conflict(f"{body.name} already has a token; remove it first")
     if feeders := tuple(dict.fromkeys(body.feeders)):
         if not await is_upgraded(call.client):
             raise Conflict("a login for some feeders only needs every replica to be upgraded")
-        if unknown := set(feeders).difference(await named_feeders(call.client, None)):
+        if unknown := set(feeders).difference(await read_sizes(call)):
             raise NotFound(f"`feeders`: there is no feeder {min(unknown)[:80]}")
     added, token = new_operator(body.name, body.role, feeders)
     role = f"network operator of {', '.join(feeders)}" if feeders else body.role
@@ -71,7 +71,7 @@ async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
 @routes.delete("/api/v1/operators/{name}", role="operator")
 async def remove_operator(call: RequestContext, name: str) -> Done:
     """Make someone's token worthless."""
-    operators = await _operators(call)
+    operators = await operators_of(call)
     others = [each for each in operators if each.name != name]
     if len(others) == len(operators):
         raise NotFound(f"there is no login called {name}")
@@ -82,7 +82,8 @@ async def remove_operator(call: RequestContext, name: str) -> Done:
     return Done(f"{name} can no longer log in.")
 
 
-async def _operators(call: RequestContext) -> tuple[Operator, ...]:
+async def operators_of(call: RequestContext) -> tuple[Operator, ...]:
+    """Every login. A later `commit` depends on them."""
     operators, revision = await read_operators(call.client)
     call.conditions.append(RevisionIs(layout.OPERATORS, revision))
     return operators

@@ -27,6 +27,7 @@ from lowmere.replica.answers.rosters import (
 )
 from lowmere.replica.api.caps import caps_in_words
 from lowmere.replica.api.feeders import read_sizes, register_of
+from lowmere.replica.api.operators import operators_of
 from lowmere.replica.api.roster_change import (
     Arrivals,
     Misfit,
@@ -44,6 +45,7 @@ from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Delete, Operation, Put, under
 from lowmere.store.credentials import Register, put_enrolments
+from lowmere.store.logins import without_feeder
 from lowmere.store.roster_rule import on_another_feeder, once_confirmed, with_roster
 from lowmere.store.upgrade import is_upgraded
 
@@ -116,6 +118,7 @@ async def set_rosters(
     if tariff_ids and not insist:
         refuse_doubts(await unknown_tariff_doubts(call, *sorted(tariff_ids)), insist)
     writes, removed = [write for group in groups for write in group.writes], before.keys() - after.keys()
+    writes += await _out_of_logins(call, groups) if removed else []
     if writes and not dry_run:
         if before.keys() != after.keys() or any(
             _site_ids(before[name]) != _site_ids(after[name]) for name in after
@@ -163,6 +166,17 @@ async def _prepare(
     for keys in map(layout.FeederKeys, sorted(before.keys() - after.keys())):
         group.writes += map(Delete, (keys.roster, keys.register, keys.meters, keys.caps, keys.orders))
     return group
+
+
+async def _out_of_logins(call: RequestContext, groups: Sequence[_Group]) -> list[Operation]:
+    """Takes removed feeders out of network logins, which would else reach later ones of the same names."""
+    logins = were = await operators_of(call)
+    for group in groups:
+        for name in sorted(group.before.keys() - group.after.keys()):
+            if losers := [each.name for each in logins if name in each.feeders]:
+                group.notes.append(f"Feeder {name}: It is taken out of the logins of {', '.join(losers)}.")
+                logins = without_feeder(logins, name)
+    return [] if logins == were else [Put(layout.OPERATORS, encode(logins))]
 
 
 async def _read(call: RequestContext, wanted: NewRoster, is_listed: bool) -> Stored:
