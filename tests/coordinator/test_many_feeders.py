@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.settings import Timings
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.local import cluster_folders
@@ -221,5 +222,17 @@ def test_a_takeover_names_a_workers_keys_once_a_beat_and_not_for_each_feeder(pla
         await asyncio.sleep(0.1)
         await scene.until_loaded(most_beats=30)
         assert 0 < len(named) <= scene.store.writes["workers"]
+
+    play(story)
+
+
+def test_a_new_owner_knows_from_the_first_that_farms_pace_their_redials(play, monkeypatch):
+    """Or it would close a round whose uploads are all in, and check it with none of its farms back."""
+    monkeypatch.setattr("lowmere.replica.ownership.placement.REDIAL_S_PER_FARM", 1.0)
+    known = []
+    monkeypatch.setattr(RoundMachine, "begin", lambda machine, *_: known.append(machine.are_redials_paced))
+
+    async def story(scene):
+        assert len(known) >= len(FEEDER_IDS) and all(known)
 
     play(story)

@@ -362,6 +362,8 @@ class Owner:
     async def _begin(self, machine: RoundMachine) -> None:
         """Give the machine the round that the clock is in, unless the clock is in doubt."""
         await self.clock_check.wait_out_a_jump()
+        machine.delays = self.round_delays
+        machine.are_redials_paced = bool(self.welcome and self.welcome.redial_within_s)
         now, settings = self.clock_check.read(), machine.config.settings
         is_held = self.clock_check.holds_rounds(machine, now)
         now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
@@ -383,7 +385,6 @@ class Owner:
         outlook = stored.tariffs.outlook(int(now_s // INTERVAL_S), config.feeder, stored.caps)
         if (round := stored.settings.round_at(now_s)) > machine.round:
             self.roster_sync.note_roster(round, config.feeder)
-        machine.delays = self.round_delays
         machine.begin(round, outlook, config)
         if self._driver.notices != notices:  # What was read may be older than the revision that it replaced.
             self.notice()

@@ -299,8 +299,6 @@ class Worker:
             clock = owner.clock_check
             owner.live_loop.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
             owner.round_delays = delays.get(owner.feeder_id, owner.round_delays)
-            if machine := owner.machine:
-                machine.are_redials_paced = redial_s > 0
 
     def _shed(self) -> None:
         sizes = self._view.sizes if self._view else {}
