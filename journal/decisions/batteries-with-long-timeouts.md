@@ -28,6 +28,7 @@ We expected the second row's rule to be enough. It keeps a dead farm's room from
 | run | result |
 |---|---|
 | Two meters, 10 farms. All controllers are killed a minute before the quarter-hour ends, and load takes their 346 kW | They charged for 60 s more, and the draw was 135% of the cap. The quarter-hour's mean was 96.9%, and 94.4% before the kill |
+| The same with a live sum and 24 farms, which charged 555 kW | They charged for 60 s more, and the draw was 113% of the cap. The mean was 85.5%, and 84.0% before the kill |
 | Live sum, 24 farms. Eight are killed, and the owner 20 s later | The draw never passed 92%. The other 16 later charged nothing. A dead Huawei battery is reserved for at its full power, since it has its own programme |
 | `farm check` with the Victron profile | It passed a 60 s device in 186 s, failed a 75 s one, and refused one that was not listed |
 
