@@ -12,6 +12,7 @@ from pytest import approx
 
 from lowmere.core.grid.billing import DemandCharge, DemandTariff, month_of
 from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.farm.farmer_view import days_of_month, peaks_of_month
 from lowmere.farm.page import render
 from lowmere.farm.summary import summarise_farm
@@ -84,6 +85,8 @@ async def test_a_jump_in_load_within_a_quarter_hour_sets_no_new_peak(tmp_path, j
 
 async def test_the_peak_that_it_could_not_shave_outlasts_a_restart_and_is_on_the_statement(tmp_path):
     rig = await billed(tmp_path, stored_kwh=100.0)
+    month_so_far = range(OCTOBER.start + 1, NOW)
+    rig.logbook.add_history({each: (USUAL_KW + each % 2 / 100, 0.0) for each in month_so_far}, replace=True)
     assert await rig.quarter_hour((900, 100.0)) == approx(50, abs=1.5)
     peak_kw = float(np.mean(rig.draws_kw))
     await rig.quarter_hour((30, USUAL_KW))
@@ -101,6 +104,30 @@ async def test_the_peak_that_it_could_not_shave_outlasts_a_restart_and_is_on_the
     assert float(total["saving"]) == saving == (view := await rig.program.view()).months[month].saving
     assert summarise_farm(rig.config, rig.time_s, 0).saving.in_all == saving
     assert "with an idle battery. The month's saving" in render.home("dairy", view)
+
+
+@pytest.mark.parametrize(
+    ("off", "billed_kw"),
+    [
+        (range(0), 50),
+        (range(3 * DAY + 10, 3 * DAY + 60), 50),
+        (range(3 * DAY + 60, 3 * DAY + 80), 100),
+        (range(2 * DAY), 100),
+        (range(9 * DAY, len(OCTOBER)), 100),
+    ],
+    ids=["never", "between milkings", "over a milking", "until it was installed", "until next month"],
+)
+def test_no_saving_is_claimed_on_a_peak_that_came_while_the_controller_was_off(tmp_path, off, billed_kw):
+    logbook, last = Rig(tmp_path).logbook, max(10 * DAY, off.stop)
+    demand = DemandTariff(ZONE, (DemandCharge(price_per_kw=10.0),))
+    logbook.write([], [], outlook=RoundInputs(NOW, NOW, b"", b"", 1.0, b"", demand=demand))
+    with sqlite3.connect(logbook.path) as database:
+        database.execute("DELETE FROM imported")
+        for step in set(range(last + 1)).difference(off):
+            row = OCTOBER.start + step, *((100, -50) if step % DAY == 70 else (20, 0))
+            database.execute("INSERT INTO measured VALUES (?, 0, 900, ?, 0, ?, 0, 0, 0)", row)
+    (peak,) = logbook.peaks(OCTOBER, shadow=False)
+    assert (peak.peak_kw, peak.idle_peak_kw, peak.saving) == approx((billed_kw, 100, 10 * (100 - billed_kw)))
 
 
 async def test_the_farmer_is_told_when_the_peak_holds_the_battery_back_or_makes_it_discharge(tmp_path):

@@ -8,6 +8,7 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.billing import DemandTariff, demand_cost, month_of
+from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.farm.measured import ENOUGH_S, unproved_intervals
 
@@ -15,6 +16,7 @@ from lowmere.farm.measured import ENOUGH_S, unproved_intervals
 _TABLE = "CREATE TABLE IF NOT EXISTS demand_tariffs (first INTEGER PRIMARY KEY, stop, tariff)"
 _MEASURED = """SELECT interval, demand_kw - solar_kw, demand_kw - solar_kw + battery_kw * (shadow = ?)
     FROM measured WHERE interval >= ? AND interval < ? AND covered_s >= ?"""
+_LATEST = "SELECT max(interval) FROM measured WHERE interval NOT IN (SELECT interval FROM unconfirmed)"
 _IMPORTED = """SELECT interval, demand_kw - solar_kw, demand_kw - solar_kw
     FROM imported WHERE interval >= ? AND interval < ?"""
 
@@ -22,7 +24,7 @@ _IMPORTED = """SELECT interval, demand_kw - solar_kw, demand_kw - solar_kw
 class BilledPeak(NamedTuple):
     """One demand charge in one month, so far."""
 
-    peak_kw: float  # that is billed
+    peak_kw: float  # that is billed, as far as the farm can tell
     idle_peak_kw: float  # the same with an idle battery
     saving: float
 
@@ -55,10 +57,23 @@ def billed_peaks(database: sqlite3.Connection, during: range, shadow: bool) -> l
     if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'demand_tariffs'").fetchone():
         return []
     query = "SELECT * FROM demand_tariffs WHERE (first + stop) / 2 BETWEEN ? AND ? ORDER BY first"
-    peaks = []
+    peaks, ((latest,),) = [], database.execute(_LATEST)
     for first, stop, tariff in database.execute(query, [during.start, during.stop - 1]).fetchall():
-        idle_kw, draw_kw = draws_kw(database, month := range(first, stop), shadow)
+        found_kw = draws_kw(database, month := range(first, stop), shadow)
+        idle_kw, draw_kw = _with_gaps_filled(found_kw, (latest or first) - first)
         for period in msgspec.json.decode(tariff, type=DemandTariff).periods(month):
             saving = float((demand_cost(idle_kw, [period]) - demand_cost(draw_kw, [period])).sum())
             peaks.append(BilledPeak(period.billed_kw(draw_kw), period.billed_kw(idle_kw), saving))
     return peaks
+
+
+def _with_gaps_filled(found_kw: Floats, past: int) -> Floats:
+    """A month's `draws_kw`, with the usual load for that time of day in each gap of its `past` intervals.
+
+    The supplier's meter runs while the controller is off, and the battery then shaves nothing.
+    """
+    count = found_kw.shape[1]
+    days_kw = np.append(found_kw[0], np.full(-count % DAY, np.nan)).reshape(-1, DAY)
+    is_read, usual_kw = ~np.isnan(days_kw).all(0), np.full(DAY, np.nan)
+    usual_kw[is_read] = np.nanmedian(days_kw[:, is_read], 0)
+    return np.where(np.isnan(found_kw) & (np.arange(count) < past), np.resize(usual_kw, count), found_kw)
