@@ -145,3 +145,17 @@ def test_a_file_with_only_a_backups_first_line_is_refused_before_its_checksum(tm
     (tmp_path / "file").write_bytes(MAGIC + bytes(1000))
     with pytest.raises(UserError, match="names no cluster"):
         read_file(tmp_path / "file")
+
+
+@pytest.mark.parametrize(
+    ("answer", "advises"),
+    [
+        ((404, b"404: Not Found"), True),
+        ((400, b'{"error": "bad body: Object contains unknown field `demand`"}'), True),
+        ((404, b'{"error": "there is no farm x"}'), False),
+    ],
+)
+def test_a_request_that_an_older_replica_lacks_says_to_upgrade_it(answer, advises):
+    with pytest.raises(UserError) as raised:
+        _first_answer(["https://a"], lambda url: answer, 0)
+    assert ("upgrade every replica" in str(raised.value)) == advises

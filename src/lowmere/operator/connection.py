@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import logging
 import math
+import re
 import ssl
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -22,6 +23,8 @@ T = TypeVar("T")
 UNCHANGED = ", and nothing was changed"
 IN_DOUBT = "the change may or may not have been made; see `lowmere changes`"
 LATER_FORMAT = "written in format "  # how a replica tells of a record that it is too old to read
+# How a replica refuses a route, a field or a role that it has never heard of.
+UNKNOWN_TO_IT = re.compile(r"404: Not Found|bad body: (Object contains unknown field|Invalid enum value)")
 CONNECT_S = 3.0
 PATIENCE_S = 15.0  # for a store that stalls, as on a slow disk or in an election
 AGAIN_S = 0.25
@@ -145,7 +148,7 @@ def _first_answer(
                 return answer
             is_outdated = _failure(answer).error.startswith(LATER_FORMAT)  # An upgraded one can answer.
             if status < 500 and status not in NOT_FINAL and not is_outdated:
-                raise (Denied if status in (401, 403) else UserError)(_failure(answer).error)
+                raise (Denied if status in (401, 403) else UserError)(_refusal(url, answer))
             failures.append(f"{url}: {_failure(answer).error}")
             outage = outage or _failure(answer).outage
             may_pass |= status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.PRECONDITION_FAILED)
@@ -153,6 +156,12 @@ def _first_answer(
             message = "\n  ".join([f"no replica could answer{UNCHANGED}.", *failures])
             raise NoQuorum(message, outage) if outage else Unavailable(message)
         time.sleep(AGAIN_S)
+
+
+def _refusal(url: str, answer: bytes) -> str:
+    error = _failure(answer).error
+    advice = f". If {url} runs an earlier release than this command, upgrade every replica first"
+    return error + advice * bool(UNKNOWN_TO_IT.match(error))
 
 
 class Calls:
