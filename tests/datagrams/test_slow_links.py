@@ -15,6 +15,7 @@ from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
 from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
 from lowmere.replica.ownership.patience import SLOW_BEATS, Patience
 from lowmere.runtime.pki.tls import trusting
+from tests.open_bugs import still_open
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
 
@@ -70,6 +71,13 @@ def test_after_a_slow_handshake_a_ping_has_longer_to_be_answered_but_not_for_goo
     limits.shook_hands(0.0, took_s=8.0)
     assert limits.is_slow(1.0) and limits.waits_s(1.0, True)[1] == 16
     assert not limits.is_slow(LONGEST_WAIT_S) and limits.waits_s(LONGEST_WAIT_S, True)[1] == 2
+
+
+@still_open("on a full link a farm gives up its greeting, and its next handshake helps to keep the link full")
+def test_a_farm_whose_link_is_full_waits_as_long_as_it_may_for_its_welcome():
+    limits = SilenceLimits(5.0)
+    limits.shook_hands(0.0, took_s=20.0)
+    assert limits.greeting_s == LONGEST_WAIT_S
 
 
 def test_a_cold_start_on_a_slow_link_holds_up_no_reply_for_a_whole_tick():

@@ -37,6 +37,23 @@ So three loops fed the overload: lost links moved feeders, timeouts caused dials
 In these runs one silence, or a link that was made again, was taken for slowness. On whole nodes a pause then hid a later partition for 34 s, and a round was lost.
 So a link now needs three long silences within 120 beats. That was not run on the narrow link.
 
-**Still open.** In the last run the link was still full, or nearly, when the round opened after seven minutes, and no feeder published. None of its 201 sums was wrong.
+In the last run the link was still full, or nearly, when the round opened after seven minutes, and no feeder published. None of its 201 sums was wrong.
 In the fourth run the queue dropped a third of all packets. That much loss makes keepers seem to have failed, so feeders are dealt again; the test shows that.
-By calculation a cold start needs 45 MB here, or two minutes of the whole link, since each stock crosses it twice. The next step is one budget for all that a cluster's farms send.
+By calculation a cold start needs 45 MB here, or two minutes of the whole link, since each stock crosses it twice.
+
+## With ticks first
+
+These runs follow [that change](../../decisions/ticks-go-first.md), on a machine with a load of about 80. **The cold start now ends by itself.** In four runs that gave it the time, the link fell from 2.9 to 0.5 Mbit/s after about 260 s. Where they were counted, every farm was signalled by then, with six deals for six feeders.
+
+**Still open: the first round fills the link again, and it stays full.** Each row adds to the one before.
+
+| change | SYNs in 15 s, after the opening | watched for, from the opening | result |
+|---|---|---|---|
+| none | 2,700, then 300 to 1,500 | 3 minutes | nothing published |
+| farms probe relays before they dial | 230, then 2,400, then 200 to 1,200 | 3 minutes | the same |
+| they keep a connection for 90 s while every relay is slow | 1,800, then 200 to 1,500 | 3 and 7 minutes | the same; about 15 links were lost a minute, and 3 feeders moved |
+| a link's silences are remembered by the next link | 2,200, then 12 to 1,600 | 12 minutes, twice | still full; about 11 links a minute |
+| a slow welcome has 120 s, and older probes count. Not kept | 1,900, then 50 to 1,400 | 9 minutes | still full |
+
+Patience alone does not end it. An opening is 7 MB, sent at once. Its losses break workers' links, and each broken link has its farms greet again and fetch the opening again.
+The next step is flow control for rounds and greetings, as deals have: a relay would keep only as many long messages in flight as were lately acknowledged.
