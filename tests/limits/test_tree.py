@@ -192,6 +192,14 @@ def test_a_farm_is_signalled_only_while_the_limit_that_it_surely_heard_still_hol
     assert coop.run().signalled() == everyone and 200 > sum(limits_kw(coop)) > 150
 
 
+def test_a_farm_is_not_signalled_under_a_cut_if_a_round_has_opened_with_a_higher_limit():
+    coop, everyone = TreeCoop(transformer(290.0)).run(hours=2), set(range(40))
+    higher, off_the_pole = coop.revised(), coop.revised(feeder=changed([2], coop.feeder, branch_id=""))
+    coop.caps = [TemporaryCap(coop.now, coop.now + 12, 250.0, 0, branch_id="pole")]
+    assert coop.run().signalled(opened=coop.revised()) == everyone
+    assert coop.signalled(opened=higher) == coop.signalled(opened=off_the_pole) == everyone - {0, 1, 2}
+
+
 def export_kw(coop, rows):
     """What these farms may export together, each by the last that it heard."""
     return sum(coop.heard[row].site_limit_kw(f"{row:02}", "export", coop.now, 1)[0] for row in rows)

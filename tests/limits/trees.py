@@ -75,9 +75,9 @@ class TreeCoop(Coop):
         limit = found.limit and binding_limits(self.held[row][1], self.farms[row].site.branch_id, heard)[0]
         return found._replace(**{"limit": limit, "outlook": heard} | changes)
 
-    def signalled(self, feeder=None):
+    def signalled(self, feeder=None, opened=None):
         """The rows of the farms that the live loop may signal now."""
-        may = may_be_signalled(feeder or self.feeder, self.state, self.revised(feeder=feeder))
+        may = may_be_signalled(feeder or self.feeder, self.state, self.revised(feeder=feeder), opened)
         return set(np.flatnonzero(may[self.slot]).tolist())
 
     def draw_kw(self, rows, which=1, **active):

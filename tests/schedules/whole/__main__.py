@@ -40,9 +40,10 @@ def main() -> int:
     parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
     parser.add_argument("--harsh", action="store_true", help="overloads, poor devices and every cap")
     parser.add_argument("--timed", action="store_true", help="add timed caps on export and on single sites")
+    parser.add_argument("--kind", default="", help="of feeder, for every seed: such as `tree`")
     options = parser.parse_args()
     draw = drawn_harsh if options.harsh else drawn
-    scenarios = [draw(options.first + n, options.short) for n in range(options.count)]
+    scenarios = [draw(options.first + n, options.short, options.kind) for n in range(options.count)]
     scenarios = list(map(with_timed_caps, scenarios)) if options.timed else scenarios
     if options.trace:
         world = played(scenarios[0])

@@ -1,5 +1,6 @@
 """Holds the power that truly flows under each cap to that cap, and all that `status` says to that power."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from typing import NamedTuple
@@ -17,7 +18,11 @@ STEP_S = 60  # SIG-4: for which a step in load may be over a cap, with prompt de
 SHOWN_S = 40  # The oldest report in a sum that `status` shows is from this long ago at most.
 ALARM_S = 120  # for an overload to raise its alarm, and for that to end
 CLEAR = 0.07  # of the feeder's cap: a distance from any cap that the live sum's noise can't explain
-ALARMS_BEGIN = {"import": "the draw", "export": "in export, "}
+ALARM = re.compile(r"(?:on (branch \S+), )?(?:in (export), )?")
+
+
+def _alarms_name(text: str) -> str:
+    return " ".join(filter(None, ALARM.match(text).groups()[::-1])) or "import"
 
 
 class Second(NamedTuple):
@@ -34,7 +39,7 @@ class Second(NamedTuple):
 
 
 class CapRules:
-    """Caps go by their names in the proof: `import`, `export` and `branch ID`."""
+    """Caps go by their names in the proof: `import`, `export`, `branch ID` and `export branch ID`."""
 
     def __init__(self, feeder: Feeder, late_s: float) -> None:
         self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
@@ -62,17 +67,21 @@ class CapRules:
         """`signalled` has the farms that hold a fresh signal."""
         is_steered = signalled >= farms.keys() and all(each.is_sound for each in farms.values())
         for name, cap_kw in caps_kw.items():
-            sites = [s for s in self._feeder.sites if name in ("import", "export", f"branch {s.branch_id}")]
+            sites = plant.sites_under(self._feeder, name)
+            is_export = name.startswith("export")
+            is_summed = name.partition("branch ")[2] in ("", *self._feeder.tree.summed)
             flows = [farms[site.site_id] for site in sites]
-            if name == "export":
+            if is_export:
                 kw = -np.array([(f.load_kw + f.battery_kw, min(f.dark_kw, 0.0), f.dark_kw) for f in flows])
             else:
                 kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])
                 kw *= 1 + self._feeder.losses
             true_kw, idle_kw, best_kw = kw.sum(0)
-            is_seen = name == "export" or (signalled and self._has_two_meters(name))
-            absent = {} if is_seen else {s: farms[s.site_id] for s in sites if s.site_id not in signalled}
+            is_seen = is_export or (signalled and self._has_two_meters(name))
+            unseen = (s for s in sites if not (is_seen or (is_summed and s.site_id in signalled)))
+            absent = {s: farms[s.site_id] for s in unseen}
             most_kw = max(cap_kw + self._beyond_bounds_kw(now_s, absent), idle_kw)
+            best_kw = best_kw if is_summed or is_export else most_kw  # Nothing asks it to discharge.
             figures = true_kw, most_kw, best_kw, is_steered, kw[:, 0], self._unsure_kw(name, sites, kw[:, 0])
             self._seconds[name].append(Second(now_s, cap_kw, *figures))
             self._relieved(name)
@@ -102,7 +111,7 @@ class CapRules:
 
     def _unsure_kw(self, name: str, sites: list[Site], farms_kw: np.ndarray) -> float:
         """What farms draw within their floors. The sum would be the same without it, but no meter would."""
-        if name == "export" or self._has_two_meters(name):
+        if name.startswith("export") or self._has_two_meters(name):
             return 0.0
         floor_kw, lowest_kw = np.transpose([(self._floors_kw.get(s, 0.0), -s.export_kw) for s in sites])
         with_losses = 1 + self._feeder.losses
@@ -129,7 +138,7 @@ class CapRules:
         return found
 
     def looked(self, now_s: float, look: events.Looked) -> None:
-        shown = {f"{cap['kind']} {cap['branch_id']}".strip(): cap for cap in look.caps}
+        shown = {events.name_of(cap): cap for cap in look.caps}
         for name in self._seconds if look.asked_s > SHOWN_S else ():
             if not (cap := shown.get(name)) or cap["verdict"] == "not_measured":
                 self._measured_since_s.pop(name, None)
@@ -143,7 +152,7 @@ class CapRules:
     def _bounded(self, name: str, cap: dict, lately: list[Second]) -> None:
         """The bounds and the verdict must allow a flow that there has lately been."""
         farms_kw = np.array([each.farms_kw for each in lately])
-        farms_kw *= 1 + self._feeder.losses * (name == "export")  # as the simulated meters read it
+        farms_kw *= 1 + self._feeder.losses * name.startswith("export")  # as the simulated meters read it
         lowest_kw, highest_kw = farms_kw.min(0).sum(), farms_kw.max(0).sum()
         holds = cap["least_kw"] <= highest_kw and lowest_kw <= cap["most_kw"]
         if cap["verdict_on"] == "flow":
@@ -154,7 +163,7 @@ class CapRules:
         self._expect("TRUE_STATUS", name, holds, (lowest_kw, highest_kw, cap))
 
     def _alarmed(self, name: str, look: events.Looked, lately: list[Second]) -> None:
-        is_raised = any(text.startswith(ALARMS_BEGIN.get(name, f"on {name}, ")) for text in look.overloads)
+        is_raised = any(_alarms_name(text) == name for text in look.overloads)
         if all(
             each.is_steered and each.kw - each.unsure_kw > each.cap_kw + self._clear_kw for each in lately
         ):

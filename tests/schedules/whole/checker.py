@@ -48,8 +48,8 @@ class WholeChecker(LiveChecker):
         self._scenario, self._round_s = scenario, scenario.round_s
         self._usual_caps_kw = {"import": feeder.cap_kw, "export": feeder.export_cap_kw}
         self._usual_caps_kw |= {f"branch {each.branch_id}": each.cap_kw for each in feeder.branches}
-        self._branch_caps: list[tuple[float, float]] = []
-        self._export_caps: list[tuple[float, float]] = []
+        self._usual_caps_kw |= {f"export branch {b.branch_id}": b.export_cap_kw for b in feeder.branches}
+        self._other_caps = defaultdict[str, list[tuple[float, float]]](list)  # as `_caps`, by name
         self.site_limits = SiteLimitRules(scenario.late_s)
         self._asked_cap_kw = self._checked_cap_kw = feeder.cap_kw  # the lowest, and at the last round's sum
         self._sampled_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # with a fresh signal
@@ -158,8 +158,7 @@ class WholeChecker(LiveChecker):
     def _asked(self, change: str) -> None:
         if change == "no caps":
             self._caps.clear()
-            self._branch_caps.clear()
-            self._export_caps.clear()
+            self._other_caps.clear()
             self.site_limits.cancelled()
         elif change == "resume":
             self._orders.clear()
@@ -170,10 +169,8 @@ class WholeChecker(LiveChecker):
     def _confirmed(self, change: str, value: float | str) -> None:
         if change == "cap":
             self._caps.append((self.now_s, value))
-        elif change == "branch cap":
-            self._branch_caps.append((self.now_s, value))
-        elif change == "export cap":
-            self._export_caps.append((self.now_s, value))
+        elif change in self._usual_caps_kw:
+            self._other_caps[change].append((self.now_s, value))
         elif " limit " in change:
             self.site_limits.confirmed(self.now_s, *change.split(" limit "), value)
         elif change == "revoke":
@@ -228,7 +225,7 @@ class WholeChecker(LiveChecker):
             self._expect(
                 Invariant.AWARDS_FIT, fits, "version {}: the true week is over the cap", evidence.version
             )
-        is_deeply_cut = self._scenario.kind in plant.HARSH_KINDS and self._may_be_held
+        is_deeply_cut = self._scenario.kind in (*plant.HARSH_KINDS, plant.TREE) and self._may_be_held
         if len(evidence.checked) == len(self._sites) and not is_deeply_cut:  # Then the true week fits.
             is_over = (
                 "over the cap" in evidence.verdict.reason or unpack(evidence.limit.required_discharge).any()
@@ -309,7 +306,7 @@ class WholeChecker(LiveChecker):
 
     def _caps_in_force(self) -> Iterator[tuple[str, float]]:
         for name, usual_kw in self._usual_caps_kw.items():
-            cuts = {"import": self._caps, "export": self._export_caps}.get(name, self._branch_caps)
+            cuts = self._caps if name == "import" else self._other_caps[name]
             if usual_kw is not None:
                 yield name, min([usual_kw, *(kw for at_s, kw in cuts if at_s <= self.now_s - CUT_S)])
 

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from lowmere.core.grid.site import Feeder
+from lowmere.core.live.status import constraint_name
 from tests.schedules.whole.plant import Flow
 from tests.schedules.whole.scenario import Fault
 
@@ -84,7 +85,12 @@ class Looked(NamedTuple):
     overloads: list[str]  # the texts of its `over_cap` alarms
 
     def cap_kw(self, name: str) -> float:
-        return next(cap["cap_kw"] for cap in self.caps if f"{cap['kind']} {cap['branch_id']}".strip() == name)
+        return next(cap["cap_kw"] for cap in self.caps if name_of(cap) == name)
+
+
+def name_of(cap: dict) -> str:
+    """The name in the proof of a cap in `status`."""
+    return constraint_name(cap["kind"], cap["branch_id"])
 
 
 class Forgets(NamedTuple):

@@ -112,6 +112,11 @@ class Faults:
         yield
         self._loop.udp.blocked[machine] -= 1
 
+    async def block_tls(self, machine: Machine, _: str) -> Spell:
+        self._loop.without_tcp[machine] += 1
+        yield
+        self._loop.without_tcp[machine] -= 1
+
     async def wrong_clock(self, machine: Machine, error_s: float) -> Spell:
         machine.clock_error_s += error_s
         yield
@@ -183,8 +188,14 @@ class Faults:
     # The operator's.
 
     async def branch_cap(self, part: float) -> Spell:
-        (branch,) = self._world.feeder.branches
+        (branch,) = self._world.feeder.summed_branches
         await self._world.operator.add_branch_cap(branch.branch_id, part * branch.cap_kw)
+        yield
+        await self._world.operator.cancel_caps()
+
+    async def pole_cap(self, part: float) -> Spell:
+        (pole,) = (each for each in self._world.feeder.branches if each.branch_id == "pole")
+        await self._world.operator.add_branch_cap("pole", part * pole.cap_kw)
         yield
         await self._world.operator.cancel_caps()
 

@@ -6,12 +6,12 @@ from tests.schedules.whole import plant
 from tests.schedules.whole.scenario import REPLICAS, Fault, Scenario, drawn
 
 
-def drawn_harsh(seed: int, is_short: bool = False) -> Scenario:
+def drawn_harsh(seed: int, is_short: bool = False, kind: str = "") -> Scenario:
     """Some of a drawn scenario's faults, and overloads, deep cuts, poor devices and slightly wrong clocks.
 
     Only one farm's figures ever freeze, since the fault model has one wrong meter.
     """
-    rng, kind = random.Random(f"harsh {seed}"), plant.HARSH_KINDS[seed % len(plant.HARSH_KINDS)]
+    rng, kind = random.Random(f"harsh {seed}"), kind or plant.HARSH_KINDS[seed % len(plant.HARSH_KINDS)]
     scenario, feeder = drawn(seed, is_short, kind), plant.feeder_of(kind)
     farms = [site.site_id for site in feeder.sites]
     machines = *REPLICAS, *rng.sample(farms, 3), *(f"meter-{each}" for each in plant.meters_of(kind))
@@ -21,7 +21,8 @@ def drawn_harsh(seed: int, is_short: bool = False) -> Scenario:
         ("pumps", ("",), (0.6, 0.95)),
         ("cloud", ("",), (0.1, 0.5)),
         ("cap", ("",), (0.5, 0.8)),
-        *[("branch_cap", ("",), (0.6, 0.9))] * len(feeder.branches),
+        *[("branch_cap", ("",), (0.6, 0.9))] * bool(feeder.branches),
+        *[("pole_cap", ("",), (0.3, 0.7)), ("block_tls", farms[:6], ("",))] * 2 * (kind == plant.TREE),
         ("late_figure", (*farms[::3], "farm"), plant.FIGURES),
         ("frozen_figure", (rng.choice(farms),), plant.FIGURES),
         ("fail_writes", (*farms[::3], "farm"), ("",)),

@@ -26,6 +26,7 @@ class NetworkLoop(MachinesLoop):
         super().__init__()
         self.machines: dict[str, Machine] = {}  # by host
         self.partitions: list[Partition] = []
+        self.without_tcp = Counter[Machine]()  # whose connections carry nothing, though datagrams pass
         self.loss = 0.0  # the chance that a packet has to be sent again
         self.sockets: dict[Socket, None] = {}  # those that are open, oldest first
         self._listeners: dict[tuple[str, int], Listener] = {}
@@ -37,6 +38,10 @@ class NetworkLoop(MachinesLoop):
             each(sender, receiver, port) or each(receiver, sender, port) for each in self.partitions
         )
         return receiver.has_power and (sender is receiver or not is_parted)
+
+    def can_stream(self, sender: Machine, receiver: Machine, port: int) -> bool:
+        is_blocked = self.without_tcp[sender] or self.without_tcp[receiver]
+        return not is_blocked and self.can_reach(sender, receiver, port)
 
     def kill(self, process: Process) -> None:
         """Its peers are told only if its machine still has power."""
@@ -55,7 +60,7 @@ class NetworkLoop(MachinesLoop):
         rng = random.Random(f"{self._seed} {route} {self._dials[route]}")
         is_replicas = "worker" in process.machine.processes
         latency_s = 10 ** (rng.uniform(-3.5, -2) if is_replicas else rng.uniform(-2.3, -1))
-        while not self.can_reach(process.machine, self.machines[host], port):
+        while not self.can_stream(process.machine, self.machines[host], port):
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, LONGEST_RETRY_S)
         await asyncio.sleep(2 * latency_s)
@@ -164,7 +169,7 @@ class Socket(asyncio.Transport):
 
     def _arrive(self, retry_s: float) -> None:
         loop, peer, in_flight = self._loop, self.peer, self._in_flight
-        if not loop.can_reach(self.process.machine, peer.process.machine, self._port):
+        if not loop.can_stream(self.process.machine, peer.process.machine, self._port):
             if self.process.machine.has_power:
                 loop.call_later(retry_s, self._arrive, min(2 * retry_s, LONGEST_RETRY_S))
             else:

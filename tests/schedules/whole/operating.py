@@ -62,10 +62,11 @@ class Operator:
         await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw} | ({"end": end} if end else {}))
 
     async def add_branch_cap(self, branch_id: str, cap_kw: float) -> None:
-        await self.change("branch cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw, "branch_id": branch_id})
+        body = {"cap_kw": cap_kw, "branch_id": branch_id}
+        await self.change(f"branch {branch_id}", cap_kw, f"{FEEDER}/caps", body)
 
     async def add_export_cap(self, cap_kw: float) -> None:
-        await self.change("export cap", cap_kw, f"{FEEDER}/caps?insist=true", _on(cap_kw, "export"))
+        await self.change("export", cap_kw, f"{FEEDER}/caps?insist=true", _on(cap_kw, "export"))
 
     async def add_site_limit(self, site_id: str, direction: str, cap_kw: float) -> None:
         body = _on(cap_kw, direction) | {"site_id": site_id}

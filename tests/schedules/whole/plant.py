@@ -22,6 +22,7 @@ START_S = FIRST * INTERVAL_S - LEAD_S
 SUN_KW, SUNNY_EXPORT_KW = 70.0, 80.0  # Farms with this connection have that sun every day.
 KINDS = "no meter", "two meters", "one meter", "branches", "export cap"
 HARSH_KINDS = "unlike farms", "metered export", "every cap"
+TREE = "tree"  # It is as harsh, and a seed has it only if asked.
 FIRST_UNLIKE, SIZES = 40, (1.0, 0.4, 1.6, 1.0, 0.7, 1.3, 1.0, 0.5, 1.5, 1.0)  # by the last digit of an id
 LARGE_KW, PEAK = 280.0, 0.95  # one unlike farm's connection; and the part of theirs that all can draw
 FIGURES = "grid_kw", "solar_kw", "battery_kw"
@@ -53,10 +54,32 @@ def _harsh_feeder(kind: str) -> Feeder:
     return feeder
 
 
+def _tree_feeder() -> Feeder:
+    """A summed spur, with two transformers that have no sum: `pole` binds on import, and `mill` on export."""
+    model, places = replace(workload.FEEDER.sites[0], backup_kwh=10.0), ["pole"] * 3 + ["mill"] * 3
+    sites = (
+        replace(model, site_id=f"farm-{n:02}", branch_id=name, export_kw=SUNNY_EXPORT_KW * (3 <= n < 8))
+        for n, name in enumerate(places + ["spur"] * 5 + [""] * 9)
+    )
+    branches = (
+        Branch("mill", 200.0, parent_id="spur", export_cap_kw=100.0),
+        Branch("pole", 200.0, parent_id="spur"),
+        Branch("spur", 600.0, 300.0, export_cap_kw=200.0),
+    )
+    return Feeder(workload.FEEDER_ID, 1000.0, tuple(sites), firm_cap_kw=800.0, branches=branches)
+
+
+def sites_under(feeder: Feeder, name: str) -> tuple[Site, ...]:
+    """Those under a cap, by its name in the proof."""
+    return feeder.sites_under(name.partition("branch ")[2])
+
+
 def feeder_of(kind: str) -> Feeder:
     """A feeder whose batteries, or panels, could pass each of its caps by far."""
     if kind in HARSH_KINDS:
         return _harsh_feeder(kind)
+    if kind == TREE:
+        return _tree_feeder()
     count, model = 20 if kind == "branches" else 10, replace(workload.FEEDER.sites[0], backup_kwh=10.0)
     sites = [replace(model, site_id=f"farm-{number:02}") for number in range(count)]
     sites[1] = replace(sites[1], import_kw=55.0)  # so that one connection binds

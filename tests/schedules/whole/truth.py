@@ -17,18 +17,14 @@ SHOWN_S = 40  # The oldest report in a sum that `status` shows is from this long
 
 def flows_kw(world: World, name: str, start_s: float, end_s: float) -> np.ndarray:
     """Second x farm: each one's true part of the flow under a cap, with its losses."""
-    farms = [
-        site.site_id
-        for site in world.feeder.sites
-        if name in ("import", "export", f"branch {site.branch_id}")
-    ]
+    farms = [site.site_id for site in plant.sites_under(world.feeder, name)]
     seconds = (
         each for at_s, each in world.history if start_s <= at_s < end_s and type(each) is events.Flowed
     )
     draws_kw = [
         [each.farms[farm].load_kw + each.farms[farm].battery_kw for farm in farms] for each in seconds
     ]
-    return np.array(draws_kw) * (1 + world.feeder.losses) * (-1 if name == "export" else 1)
+    return np.array(draws_kw) * (1 + world.feeder.losses) * (-1 if name.startswith("export") else 1)
 
 
 async def check_the_proof(world: World) -> None:
@@ -40,6 +36,9 @@ async def check_the_proof(world: World) -> None:
     rows = [row for row in rows if datetime.fromisoformat(row["start"]) == time_at(plant.FIRST)]
     assert len(rows) == len(world.checker.caps.highest), rows
     for row in rows:
+        if row["constraint"].partition("branch ")[2] not in ("", *world.feeder.tree.summed):
+            assert (row["over_cap"], row["draw_kw"]) == ("unknown", ""), row
+            continue
         true_kw = flows_kw(world, row["constraint"], plant.LEAD_S, end_s).sum(1).mean()
         assert float(row["least_kw"]) <= true_kw <= float(row["most_kw"]), (true_kw, row)
 
@@ -50,7 +49,7 @@ async def checked_verdicts(world: World) -> dict[str, str]:
     live = (await world.operator.call("GET", FEEDER))["feeder"]["live"]
     verdicts = {}
     for cap in live["now"]["caps"] if live["now"] else ():
-        verdicts[name := f"{cap['kind']} {cap['branch_id']}".strip()] = cap["verdict"]
+        verdicts[name := events.name_of(cap)] = cap["verdict"]
         if cap["verdict"] != "not_measured":
             lately_kw = flows_kw(world, name, asked_s - SHOWN_S, world.loop.time() + 1)
             assert cap["least_kw"] <= lately_kw.max(0).sum() and lately_kw.min(0).sum() <= cap["most_kw"], cap

@@ -200,13 +200,13 @@ class World:
             self.boot(machine)
         for work in self._flow(), self.operator.load_tariff(), self.operator.keep_looking():
             self.loop.create_task(work).add_done_callback(self._task_ended)
-        if self.scenario.kind in plant.HARSH_KINDS:
+        if self.scenario.kind in (*plant.HARSH_KINDS, plant.TREE):
             self.loop.create_task(self.operator.watch_status()).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
         await asyncio.gather(*map(self.faults.play, self.scenario.faults))
-        with_readings = [site.branch_id for site in self.feeder.sites if not self.is_emptied[site.site_id]]
-        emptied = {site.branch_id for site in self.feeder.sites if self.is_emptied[site.site_id]}
-        if any(with_readings.count(branch_id) < MIN_SUM for branch_id in emptied):
+        sections = dict(zip(self.yards, self.feeder.sections, strict=True))
+        with_readings = [at for site_id, at in sections.items() if not self.is_emptied[site_id]]
+        if any(with_readings.count(at) < MIN_SUM for at in sections.values()):
             await self._import_histories()
         await self.until_well()
         await self.operator.read_audit_log()

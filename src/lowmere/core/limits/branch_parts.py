@@ -114,20 +114,25 @@ def once_heard(state: CheckState, feeder: Feeder, outlook: RoundInputs, heard: C
     return replace(state, export_parts=export_parts, charge_limits=told, charge_limits_from=outlook.now)
 
 
-def may_be_signalled(feeder: Feeder, merge_state: bytes, outlook: RoundInputs) -> Bools:
-    """Slot x installed farm: whether no limit that it is known to hold is above the one in force.
+def may_be_signalled(
+    feeder: Feeder, merge_state: bytes, outlook: RoundInputs, opened: RoundInputs | None = None
+) -> Bools:
+    """Slot x installed farm: whether no limit that it may hold is above the one in force.
 
-    A grant outlasts its signal, so that goes for the next slot too.
+    It holds that of its last sum's round, or of the one that has `opened` since. A grant outlasts its signal,
+    so that goes for the next slot too.
     """
     if not outlook.charge_limits:
         return np.broadcast_to(True, (DAY, len(feeder.installed_sites)))
     state, may = load_state(merge_state), np.ones((DAY, len(feeder.installed_sites)), bool)
     first = state.charge_limits_from
     limits_kw, slots = outlook.charge_limits_kw(first, BID_SPAN), slots_from(first)[: BID_SPAN - 1]
+    opened_kw = opened.charge_limits_kw(first, BID_SPAN) if opened else limits_kw
     for column, site in enumerate(feeder.installed_sites):
         if (limit_kw := limits_kw.get(site.site_id)) is not None:
             may[:, column] = False
             if told := state.charge_limits.get(site.site_id):
-                holds = unpack(told).clip(0) <= unpack(pack(limit_kw)).clip(0)
+                held_kw = np.maximum(unpack(told), opened_kw.get(site.site_id, np.inf))
+                holds = unpack(pack(held_kw)).clip(0) <= unpack(pack(limit_kw)).clip(0)
                 may[slots, column] = holds[:-1] & holds[1:]
     return may

@@ -66,7 +66,7 @@ class FeederLoop:
         if (was, merge_state) != (self._feeder, self._merge_state):
             self._follow_roster(was, self._feeder)
         self.constraints = [each.under(self._caps.outlook) for each in self.constraints]
-        self._may_signal = may_be_signalled(self._feeder, self._merge_state, self._caps.outlook)
+        self._may_signal = may_be_signalled(self._feeder, self._merge_state, *self._caps[1:])
         if any(isinstance(each, SentToShares) for each in news):
             self.is_urgent = any(each.side < 0 and own.sent for each, own in self._measured_at(""))
 

@@ -19,6 +19,7 @@ class CapsInForce(NamedTuple):
 
     feeder: Feeder
     outlook: RoundInputs
+    opened: RoundInputs | None = None  # that the last round opened with; some farms may have heard no more
 
 
 class RoundChecked(NamedTuple):

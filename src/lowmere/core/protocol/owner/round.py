@@ -158,7 +158,7 @@ class RoundMachine:
         was = self._revised[1] if self._revised else self._opened_outlook()
         outlook = for_farms(outlook, feeder, self._publisher.trusted_state)
         self._revised = feeder, outlook
-        self._news.append(CapsInForce(feeder, outlook))
+        self._news.append(CapsInForce(feeder, outlook, self._opened_outlook()))
         if outlook != was:
             connected = [*self.participants.present, *self.participants.newcomers]
             self._send_outlook(connected, outlook)
@@ -376,7 +376,8 @@ class RoundMachine:
     def _apply(self, entry: Entry) -> RoundLog:
         if isinstance(entry, Opened):
             self._last, self._log = self._log, RoundLog(entry)
-            self._news.append(CapsInForce(*self._revised or (self.config.feeder, entry.outlook)))
+            feeder, outlook = self._revised or (self.config.feeder, entry.outlook)
+            self._news.append(CapsInForce(feeder, outlook, entry.outlook))
             return self._log
         assert self._log and self._log.opened.round == entry.round
         if not isinstance(entry, Decided):

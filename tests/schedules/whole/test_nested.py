@@ -1,0 +1,43 @@
+"""A tree of limits, of which some are held by their farms with no sum."""
+
+import asyncio
+
+import pytest
+
+from tests.schedules.whole import plant
+from tests.schedules.whole.harsh import drawn_harsh
+from tests.schedules.whole.truth import check_the_proof
+from tests.schedules.whole.visits import run, until, watch
+from tests.schedules.whole.world import World
+
+pytestmark = pytest.mark.slow
+POLE = "farm-00", "farm-01", "farm-02"
+
+
+def draw_kw(world: World, farms: tuple[str, ...]) -> float:
+    return sum(world.yards[each].draw_kw for each in farms)
+
+
+def test_a_tree_keeps_every_cap_through_harsh_faults():
+    world = World(drawn_harsh(2, kind=plant.TREE)).run(check_the_proof)
+    assert not world.breach, "python -m tests.schedules.whole --harsh --kind tree --first 2 --trace"
+    assert world.checker.caps.highest["export branch mill"] > 0.5, "it was not approached, so not tested"
+
+
+def test_farms_that_hear_a_round_open_with_a_higher_limit_and_then_only_datagrams_keep_to_a_cut():
+    async def errand(world: World) -> None:
+        await world.operator.add_branch_cap("pole", 150.0)
+        await world.until_well()
+        await asyncio.sleep(30)
+        allowed_kw = draw_kw(world, POLE)
+        await world.operator.cancel_caps()
+        limits = [world.farms[each].round_client.machine.limits for each in POLE]
+        last = limits[0].open_round
+        world.loop.without_tcp[world.machines["farm-19"]] += 1  # The round waits for it.
+        await until(lambda: all(each.open_round > last for each in limits), world.scenario.round_s)
+        world.loop.without_tcp.update(world.machines[each] for each in POLE)
+        await world.operator.add_branch_cap("pole", 150.0)
+        await asyncio.sleep(30)
+        assert max(await watch(lambda: draw_kw(world, POLE), 15)) < 60 < allowed_kw  # Their load is 52 kW.
+
+    run(errand, kind=plant.TREE, round_s=200, stored_kwh=(10, 11))
