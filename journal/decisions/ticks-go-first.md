@@ -35,3 +35,29 @@ Then each reply was to an earlier report, so farms took their last for lost and 
 The second row failed since the limit of one record a turn lay below the lanes. The third row's changes were not measured apart. Fewer farms are checked because rounds now end before all are back.
 
 At 30,000 farms on 32 idle cores, with no history, no grant lapsed. The gap's p95 was 13.6 s, turnaround's p99 27 s, and 96.8% were checked. There were 302 deals for 300 feeders, and none of 9,858 sums was wrong.
+A second run, on another seed, had all the changes below and cheaper ticks. None lapsed, the gap's p95 was 15.6 s and its p99 22 s, turnaround's p99 25 s, and 93.2% were checked. Farms made 13,000 dials.
+
+## What else was changed
+
+| rule | how it was found | shown |
+|---|---|---|
+| A farm whose ping is late probes all relays by datagram, and dials only if its own is silent | That run made 46,000 dials for 12,000 farms | On separate machines, about one dial a farm |
+| While a tenth of the farms lag, or most keepers answer late, a silent keeper is kept for three minutes. A sketch is overdue only once most keepers have sent theirs | The machines alone, with late or lost datagrams | One deal in each case, where there were up to four. Keepers that really die in congestion cost three minutes of sums |
+| A repair waits for room in its worker's window, and is dropped if its keepers come back | The run of 100,000 | Only in a test |
+| A new owner takes the tick's phase only from reports of the last 13 s | On separate machines 1.7% lapsed. Relays replay their oldest first, and 95 of 408 new owners set timers 2 to 10 s late by reports from before an early tick | The machines alone: a gap of 28 s became under 13 |
+
+## When ticks alone are too much
+
+A worker sheds whole feeders when taking datagrams fills 60% of its time for two ticks. It goes by that time and not by lateness, since a slow network is not helped by shedding, and a junk flood at a relay must shed nothing.
+So **a relay that is overloaded by ticks alone sheds nothing**: only farms' budgets for retries protect it.
+
+Real overload needs more farms than this machine holds. So each datagram was made to block its worker for some milliseconds, for 160 s. The first row had 3,000 farms and five workers; the others had 7,500, on 150 feeders and three workers.
+
+| | what happened |
+|---|---|
+| as first written | One turn of the event loop took 100 s, since a link was read to its end. Feeders moved every 10 s, and none was shed |
+| ticks' messages yield too, after 20 ms | Feeders were shed. But a worker that shed first then beat faster, and took a slower one for dead. Others timed out on their stores |
+| after 10 ms; silences are timed by the clock, and a worker's waits grow with its own lag | Workers still took their own lag for a slow store, and gave feeders up |
+| none of that lag counts against the store | **No feeder moved.** There were no signals for 70 s, while old datagrams drained. Then 12 to 19% of batteries were signalled, on whole feeders. Within 30 s of the load's end, nearly all were. A later dip, and six feeders that did not publish, came as other runs were started on the same cores; that cause was not confirmed. No sum was wrong |
+
+About 40% could have been served. This load is lumpier than a real one, since a group's tick took 9 s and not 0.1, so it made farms retry. Dropping datagrams that have waited too long on a link would shorten the 70 s, but they carry no time yet.
