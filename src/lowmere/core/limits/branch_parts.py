@@ -12,7 +12,7 @@ On export, a farm holds its part however long it is cut off. So a part falls at 
 no farm can still hold. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator
 
 import numpy as np
 from msgspec import UNSET
@@ -25,25 +25,10 @@ from lowmere.core.grid.tariff import ChargeLimit, RoundInputs, SiteLimit
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
 from lowmere.core.limits.export import unproved_by_branch_kw
+from lowmere.core.limits.export_parts import due_parts
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState, load_state
-
-
-def export_limit(feeder: Feeder, branch_id: str, spans: Sequence[CapSpan]) -> SiteLimit:
-    """A branch's caps on export, less what nothing can limit, in the parts that its farms are due."""
-    unlimited_kw = replace(feeder, sites=feeder.sites_under(branch_id)).uncurtailed_kw
-    return SiteLimit(
-        tuple(_due_parts(feeder, branch_id).items()), "export", tuple(spans), branch_id, unlimited_kw
-    )
-
-
-def _due_parts(feeder: Feeder, branch_id: str) -> dict[str, float]:
-    """By farm that curtails, in proportion to its export connection."""
-    sites = (site for site in feeder.sites_under(branch_id) if site.installed and site.curtails)
-    each_kw = {site.site_id: kw for site in sites if (kw := site.connection_kw[1])}
-    whole_kw = sum(each_kw.values())
-    return {site_id: kw / whole_kw for site_id, kw in each_kw.items()}
 
 
 def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> RoundInputs:
@@ -104,7 +89,7 @@ def once_heard(state: CheckState, feeder: Feeder, outlook: RoundInputs, heard: C
     """The state once these farms have surely heard a round's outlook."""
     export_parts = {}
     for name in (branch.branch_id for branch in feeder.branches):
-        due, last = _due_parts(feeder, name), state.export_parts.get(name, {})
+        due, last = due_parts(feeder, name), state.export_parts.get(name, {})
         held = {i: min(last.get(i, 0.0), part if i in heard else 1.0) for i, part in due.items()}
         rises = {site_id: max(part - held[site_id], 0.0) for site_id, part in due.items()}
         fits = min(max(1 + ROUNDING - sum(held.values()), 0.0) / max(sum(rises.values()), ROUNDING), 1.0)

@@ -31,7 +31,7 @@ from lowmere.core.grid.plausibility import Doubt
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit, packed_steps
 from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
-from lowmere.core.limits.branch_parts import export_limit
+from lowmere.core.limits.export_parts import export_limit
 
 AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
 NO_END = 2**31  # as its `end`

@@ -4,7 +4,7 @@ import { h, show, withCode } from "./dom.js";
 import { ago, count, dayAndClock, sentence, unixOf } from "./format.js";
 import { nameOf, standing } from "./standing.js";
 
-const MOST_LISTED = 100; // feeders
+const MOST_LISTED = 300; // feeders
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
 
 export function showCluster(health) {
