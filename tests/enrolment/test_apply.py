@@ -141,6 +141,15 @@ def test_what_is_exported_applies_with_no_difference_and_no_write(coop_of, tmp_p
         export(coop, tmp_path / "out")
 
 
+def test_an_export_applies_though_caps_were_lowered_under_their_firm_caps(coop_of, tmp_path):
+    coop = coop_of(replace(MILL, firm_cap_kw=500.0, branches=(Branch("mill", 100.0, 120.0),)))
+    export(coop, tmp_path / "out")
+    assert not apply(coop, tmp_path / "out").differences
+    (path := tmp_path / "out/feeders.csv").write_text(path.read_text().replace("west,400", "west,450"))
+    apply(coop, tmp_path / "out")
+    assert coop.rosters()["west"].lowest_cap_kw == 400  # as the file says
+
+
 def test_a_dry_run_shows_every_difference_and_removals_need_consent(coop_of):
     coop = coop_of(NORTH, SOUTH, MILL)
     flat = feeder("west", 400, *(replace(site, branch_id="") for site in MILL.sites if site.site_id != "m8"))
@@ -326,6 +335,17 @@ def test_a_change_that_came_after_the_dry_run_is_not_undone(coop_of):
     with pytest.raises(UserError, match=r"0 of 1 feeder.*north was changed after"):
         coop.apply(feeder("north", 100, farm("a", 50.0)), consent=consent)
     assert [site.backup_kwh for site in coop.rosters()["north"].sites] == [7, 0]
+
+
+def test_an_apply_that_is_overtaken_half_way_does_not_exit_as_if_nothing_was_changed(coop_of, monkeypatch):
+    monkeypatch.setattr(rosters, "PAGE_FEEDERS", 1)
+    coop = coop_of(NORTH, SOUTH)
+
+    def progress(done, total):
+        coop.run(change_farm(coop.call, "c", FarmChange(backup_kwh=7)))
+
+    with pytest.raises(Unavailable, match=r"1 of 2 feeder.*south was changed after"):
+        coop.apply(replace(NORTH, cap_kw=120.0), replace(SOUTH, cap_kw=220.0), progress=progress)
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.roster_diff import Difference, differences, homes_of, summary
 from lowmere.core.grid.site import Feeder
-from lowmere.errors import UserError
+from lowmere.errors import Unavailable, UserError
 from lowmere.operator.connection import UNCHANGED, Connection, segment
 from lowmere.provision.exported_rows import note_rows, renew_note, undoing
 from lowmere.provision.roster_folder import RosterFolder, write_folder
@@ -109,6 +109,8 @@ def apply(
     except UserError as error:
         how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
         error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
+        if sending.done:  # Any other error would say that nothing was changed.
+            raise Unavailable(*error.args) from None
         raise
     unchanged = [each for name, each in before.items() if name in sending.waiting]
     renew_note(folder, unchanged + [each for name, each in after.items() if name not in sending.waiting])

@@ -40,10 +40,19 @@ def write_folder(folder: Path, feeders: Sequence[Feeder]) -> None:
             raise UserError(f"{folder / there[-1]} is there already; name a new folder")
         folder.mkdir(parents=True, exist_ok=True)
         for name, (columns, things) in tables.items():
-            rows = (figures_of(thing) | {"feeder_id": feeder.feeder_id} for feeder, thing in things)
+            rows = (
+                figures_of(_as_written(thing)) | {"feeder_id": feeder.feeder_id} for feeder, thing in things
+            )
             cells = ([as_cell(row[column]) for column in columns] for row in rows)
             csv.writer(text := io.StringIO(), lineterminator="\n").writerows([columns, *cells])
             write_atomically(folder / name, text.getvalue().encode())
+
+
+def _as_written(thing: Feeder | Branch | Site) -> Feeder | Branch | Site:
+    """It with the firm cap that is in effect, since a file may not have one above the cap."""
+    if isinstance(thing, Site) or (thing.firm_cap_kw or 0.0) <= thing.cap_kw:
+        return thing
+    return replace(thing, firm_cap_kw=thing.cap_kw)
 
 
 def as_cell(value: object) -> str:
@@ -103,7 +112,11 @@ class RosterFolder:
         return found
 
     def _keeping(self, listed: T, stored: T) -> T:
-        return replace(listed, **{name: getattr(stored, name) for name in self.lacking[type(listed)]})
+        kept = replace(listed, **{name: getattr(stored, name) for name in self.lacking[type(listed)]})
+        if isinstance(kept, Site) or isinstance(stored, Site):
+            return kept
+        restored = replace(kept, firm_cap_kw=stored.firm_cap_kw)
+        return restored if _as_written(restored) == kept else kept
 
     def review(self, stored: Mapping[str, Feeder], wanted: Iterable[Feeder]) -> InputReview:
         """What looks wrong in the columns, and in the figures that are new."""
