@@ -45,7 +45,7 @@ class Coop:
         self.solar_kw = 0 * self.demand_kw if solar_kw is None else solar_kw
         self.prices, self.caps, self.stored = CHEAP_FIRST, [], 0.0
         self.now, self.state, self.policy = START - 4, b"", STARTING_POLICY
-        self.not_curtailing = set()
+        self.not_curtailing, self.of_the_last_release = set(), set()
         self.absences = [()] * len(self.farms)  # from the live sum
         self.held, self.bids = {}, {}  # by row: what the farm last heard, and last bid
 
@@ -102,6 +102,7 @@ class Coop:
             curtails=curtails,
             gap_end=declared.gap_end,
             sun_hours=declared.sun_hours,
+            holds_parts=farm.site.site_id not in self.of_the_last_release,
         )
 
     def _bids(self, row, candidate):

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.grid.tree import LEAST_SECTION, MAX_SUMMED
@@ -222,12 +223,30 @@ def test_a_farm_keeps_to_its_part_of_every_export_cap_above_it():
     assert [export_kw(coop, [row]) for row in (0, 3, 12)] == pytest.approx([30, 50, np.inf])
 
 
-def test_a_farm_that_does_not_curtail_comes_off_its_branchs_export_cap_and_is_named():
-    coop = TreeCoop(with_tree((Branch("pole", CAP_KW, export_cap_kw=700.0), 3)))
-    coop.not_curtailing = {"02"}
+@pytest.mark.parametrize("why", ["not_curtailing", "of_the_last_release"])
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_a_farm_that_holds_no_part_comes_off_its_branchs_export_cap_and_is_named(is_timed, why):
+    coop = TreeCoop(with_tree((Branch("pole", CAP_KW, export_cap_kw=None if is_timed else 700.0), 3)))
+    coop.caps = [TemporaryCap(START, START + DAY, 700.0, 0, branch_id="pole", direction="export")] * is_timed
+    getattr(coop, why).add("02")
     assert 0 < export_kw(coop.run(hours=2), range(2)) <= 700 - 400
     (alarm,) = coop.result.alarms
     assert alarm.text.startswith("on branch pole") and alarm.text.endswith("700 kW: 02")
+
+
+def test_a_timed_cap_on_export_that_a_branchs_unlimited_sites_can_pass_raises_an_alarm():
+    coop = TreeCoop(changed([0], with_tree((Branch("pole", CAP_KW), 3)), curtails=False), None, steady_kw())
+    coop.caps = [TemporaryCap(START, START + DAY, 399.0, 0, branch_id="pole", direction="export")]
+    assert coop.run().kinds == {AlarmKind.EXPORT_CAP_UNHELD}
+
+
+def test_a_sudden_cap_on_a_branchs_export_goes_by_what_its_farms_last_declared():
+    coop = TreeCoop(with_tree((Branch("pole", CAP_KW), 3)))
+    coop.not_curtailing = {"02"}
+    coop.run().caps = [TemporaryCap(START, START + DAY, 700.0, 0, branch_id="pole", direction="export")]
+    assert not coop.result.alarms
+    coop.heard = {row: coop.revised().for_farm(f"{row:02}") for row in range(3)}
+    assert 0 < export_kw(coop, range(2)) <= 700 - 400
 
 
 def test_no_farm_of_a_tree_reads_a_higher_export_share_than_it_was_dealt():

@@ -246,6 +246,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["forecaster_step"] = dict(zip(FORECASTER_WEIGHTS, step, strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
         fields["curtails"] = message.contribution.curtails is True
+        fields["holds_parts"] = message.contribution.holds_parts is True
         fields["gap_end"] = message.contribution.gap_end or 0
         fields["imports"] = message.contribution.imports or 0
         fields["sun_hours"] = list(message.contribution.sun_hours or ALL_DAY)

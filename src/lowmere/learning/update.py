@@ -43,6 +43,8 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     sun_hours: tuple[int, int] | msgspec.UnsetType = msgspec.UNSET  # as in `Declaration`; left out if all day
     # The change to FORECASTER_WEIGHTS that it asks for, in a signed byte of grains each; left out if none.
     forecaster_step: bytes | msgspec.UnsetType = msgspec.UNSET
+    # Whether the round told it of a part in a branch's export cap. The last release can't read one.
+    holds_parts: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 def in_grains(step: Floats) -> bytes | msgspec.UnsetType:

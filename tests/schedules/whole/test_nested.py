@@ -39,5 +39,6 @@ def test_farms_that_hear_a_round_open_with_a_higher_limit_and_then_only_datagram
         await world.operator.add_branch_cap("pole", 150.0)
         await asyncio.sleep(30)
         assert max(await watch(lambda: draw_kw(world, POLE), 15)) < 60 < allowed_kw  # Their load is 52 kW.
+        assert not world.farms["farm-15"].round_client.machine.limits.is_sent_to_share
 
     run(errand, kind=plant.TREE, round_s=200, stored_kwh=(10, 11))

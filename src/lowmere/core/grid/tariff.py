@@ -125,6 +125,10 @@ class RoundInputs(msgspec.Struct, frozen=True):
         own = (span for each in self.site_limits or () if each.branch_id == branch_id for span in each.spans)
         return own if branch_id else self.export_caps or ()
 
+    def farms_with_parts(self) -> set[str]:
+        """The farms that are to hold a part of a branch's cap on export."""
+        return {site_id for each in self.site_limits or () if each.branch_id for site_id, _ in each.parts}
+
     def site_spans(self, site_id: str, direction: Direction) -> Iterator[CapSpan]:
         """The limits that this farm holds by itself."""
         for limit in (each for each in self.site_limits or () if each.direction == direction):

@@ -48,13 +48,13 @@ def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> Round
 
 
 def _site_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[SiteLimit]:
-    """With no part above what its farm may hold. Farms show that they curtail only under a usual cap."""
-    unproved_kw = unproved_by_branch_kw(feeder, state)
+    """With no part above what its farm may hold, and less the farms that have not shown that they curtail."""
+    unproved_kw = unproved_by_branch_kw(feeder, state, outlook)
     for limit in outlook.site_limits or ():
         if name := limit.branch_id:
             held = state.export_parts.get(name, {})
             parts = tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in limit.parts)
-            limit = limit._replace(parts=parts, unlimited_kw=limit.unlimited_kw + unproved_kw.get(name, 0.0))
+            limit = limit._replace(parts=parts, unlimited_kw=limit.unlimited_kw + unproved_kw[name])
         yield limit
 
 

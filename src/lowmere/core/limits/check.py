@@ -207,7 +207,7 @@ def check_round(
         + alarms.beyond_connections(farms)
         + sums.notices
         + short
-        + branch_export_alarms(feeder, state),
+        + branch_export_alarms(feeder, state, outlook),
         over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.is_over_listing)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
     )

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
+from lowmere.core.grid.cap_schedule import lowest_during
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
@@ -86,7 +87,7 @@ def with_export_shares(
     """
     if feeder.export_cap_kw is None:
         state = replace(state, issued_export_shares={}, export_shares={}, export_cap_kw=None)
-        curtailing = state.curtailing if any(b.export_cap_kw is not None for b in feeder.branches) else ()
+        curtailing = state.curtailing if feeder.branches else ()  # Any branch may get a timed cap.
         return replace(state, needed_solar_kw={}, held_needs={}, curtailing=curtailing)
     known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
     state = replace(state, needed_solar_kw={name: known[name] for name in _names(feeder) if name in known})
@@ -196,24 +197,29 @@ def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tu
     return tuple(found)
 
 
-def unproved_by_branch_kw(feeder: Feeder, state: CheckState) -> dict[str, float]:
-    """By branch with a usual export cap: the connections of its farms that have yet to curtail."""
+def unproved_by_branch_kw(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> dict[str, float]:
+    """By branch with any cap on export: the connections of its farms that have yet to curtail."""
     each_kw = _unproved_kw(feeder, state)
     return {
-        branch.branch_id: sum(each_kw.get(site.site_id, 0.0) for site in feeder.sites_under(branch.branch_id))
-        for branch in feeder.branches
-        if branch.export_cap_kw is not None
+        name: sum(each_kw.get(site.site_id, 0.0) for site in feeder.sites_under(name))
+        for limit in outlook.site_limits or ()
+        if (name := limit.branch_id)
     }
 
 
-def branch_export_alarms(feeder: Feeder, state: CheckState) -> tuple[Alarm, ...]:
-    """Names those farms, on the branch where they leave the least of its export cap."""
-    unproved_kw = unproved_by_branch_kw(feeder, state)
-    if not (capped := [each for each in feeder.branches if unproved_kw.get(each.branch_id)]):
+def branch_export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tuple[Alarm, ...]:
+    """Names the farms that hold no part, on the branch where they leave the least of its next day's cap."""
+    unproved_kw, left_kw, caps_kw = unproved_by_branch_kw(feeder, state, outlook), {}, {}
+    for limit in (each for each in outlook.site_limits or () if each.branch_id):
+        name, cap_kw = limit.branch_id, lowest_during(limit.spans, outlook.now, outlook.now + DAY)
+        unlimited_kw = unproved_kw[name] + replace(feeder, sites=feeder.sites_under(name)).uncurtailed_kw
+        if cap_kw < np.inf and (unproved_kw[name] or unlimited_kw > cap_kw):
+            left_kw[name], caps_kw[name] = cap_kw - unlimited_kw, cap_kw
+    if not left_kw:
         return ()
-    worst = min(capped, key=lambda each: (each.export_cap_kw or 0.0) - unproved_kw[each.branch_id])
-    found = _not_curtailing(feeder.on_branch(worst), state, worst.export_cap_kw or 0.0)
-    return tuple(on_branch(worst.branch_id, alarm) for alarm in found)
+    name = min(left_kw, key=left_kw.__getitem__)
+    found = _not_curtailing(replace(feeder, sites=feeder.sites_under(name)), state, caps_kw[name])
+    return tuple(on_branch(name, alarm) for alarm in found)
 
 
 def _held_needs(feeder: Feeder, state: CheckState, checked: Bools) -> Iterator[tuple[str, bytes]]:

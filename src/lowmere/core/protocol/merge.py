@@ -100,7 +100,9 @@ class CheckedMerge:
         known = replace(known, rule_state={} if earlier else kept).declaring(
             self._feeder, declared, outlook.now
         )
-        known = known.with_curtailing(self._feeder, {i: each.curtails is True for i, each in updates.items()})
+        deaf = {i for i in outlook.farms_with_parts() & updates.keys() if not updates[i].holds_parts}
+        curtails = {i: each.curtails is True and i not in deaf for i, each in updates.items()}
+        known = known.with_curtailing(self._feeder, curtails)
         known = known.with_imports(self._feeder, {i: each.imports or 0 for i, each in updates.items()})
         wants_saving = not known_saving(known.saving, outlook)
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)

@@ -124,7 +124,7 @@ async def _add(
         sum(len(cap.schedule.periods) if cap.schedule else 1 for cap in kept + new if not cap.event_id)
     )
 
-    writes, consequence = await fall_back_until_checked(call, feeder_id, _first_cut_s(new, now + 1))
+    writes, consequence = await fall_back_until_checked(call, feeder_id, _first_cut_s(new, feeder, now + 1))
     writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))
     words = caps_in_words(new)
     message = f"{feeder_id} is capped at {words}.{consequence}{_remarks(new, kept, feeder)}"
@@ -160,9 +160,10 @@ def _with_an_id_of_its_own(cap: TemporaryCap, others: Collection[TemporaryCap]) 
     return cap
 
 
-def _first_cut_s(caps: Sequence[TemporaryCap], now: int) -> float:
-    """When the first of these caps that rounds must check begins."""
-    spans = (span for cap in caps if cap.is_checked_by_rounds for span in cap.spans(now, now + LATER_HORIZON))
+def _first_cut_s(caps: Sequence[TemporaryCap], feeder: Feeder, now: int) -> float:
+    """When the first of these caps on summed import begins."""
+    summed = (cap for cap in caps if cap.is_checked_by_rounds and cap.branch_id in ("", *feeder.tree.summed))
+    spans = (span for cap in summed for span in cap.spans(now, now + LATER_HORIZON))
     return min((int(start) * INTERVAL_S for start, _, _ in spans), default=math.inf)
 
 

@@ -95,6 +95,7 @@ class FarmRound:
                 battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
             )
             step = replace(step, curtails=True) if battery.inverter.curtails else step
+            step = replace(step, holds_parts=True) if opened.outlook.farms_with_parts() else step
             step = replace(step, has_sun=False) if battery.is_solar_asleep else step
             if trust.imports:
                 mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
