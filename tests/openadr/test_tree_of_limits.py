@@ -120,6 +120,22 @@ async def test_a_priority_overrides_only_its_own_target_and_direction():
         assert sorted(cap.cap_kw for cap in await link.caps()) == [20, 100, 900]
 
 
+@pytest.mark.parametrize("other", [DEFAULT, {"priority": 5}])
+async def test_a_level_asks_for_less_so_it_lifts_no_default_and_no_other_events_limit(other):
+    level = event([1], kind="SIMPLE", targets=["north"], priority=0)
+    async with linked() as link:
+        assert not await link.poll(event([300], **other, targets=["north"]), level)
+        assert await link.steps_kw(3) == [300] * 3
+
+
+async def test_an_event_from_now_lifts_a_default_only_while_it_holds_by_its_creation_and_its_change():
+    times = {"createdDateTime": "2040-01-01T00:00:00Z", "modificationDateTime": "2040-01-01T00:10:00Z"}
+    envelope = event([800], start="0001-01-01", each="PT15M", targets=["north"], **times)
+    async with linked() as link:
+        assert not await link.poll(event([300], **DEFAULT, targets=["north"]), envelope)
+        assert await link.steps_kw(6) == [800, 800, 800, 300, 300, 300]
+
+
 @pytest.mark.parametrize("seed", range(25))
 async def test_each_step_has_the_lowest_limit_that_holds_in_any_of_its_minutes(seed):
     rng, events, by_minute = random.Random(seed), [], [[] for _ in range(600)]

@@ -48,6 +48,7 @@ class Request(NamedTuple):
     # Such as areas, by type. Those of a type count as resources if one of them names a place.
     other_targets: Sequence[Sequence[str]] = ()
     priority: float = math.inf  # The lowest number comes first.
+    sure_until_s: float = math.inf  # Later, it holds by only one reading of its start.
 
 
 class Unusable(Exception):
@@ -85,6 +86,7 @@ class Series:
     direction: Direction
     rank: tuple[bool, float]  # At each time, only the series of the lowest rank hold.
     spans: Floats  # in rows: the start and the end in s, and the kW
+    overrides_until_s: float  # From then on it only lowers. A level or a fraction never does more.
 
 
 class Reading(NamedTuple):
@@ -99,25 +101,26 @@ def reading_of(
     event: Event, network: Network, config: OpenAdrConfig, now_s: float, is_upgraded: bool = True
 ) -> Reading:
     """The limits that an event puts on each place."""
-    spans = defaultdict[tuple[Place, Direction, bool], list[tuple[float, float, float]]](list)
+    spans = defaultdict[tuple[Place, Direction, bool, float], list[tuple[float, float, float]]](list)
     try:
         request = event.read(now_s)
         problem, is_placed, bad_value = request.unread, False, ""
         for limits in _alike(_usable(request.limits, config)):
             places, unknown = _targeted(first := limits[0], request, network)
             problem, is_placed = problem or unknown, is_placed or bool(places)
+            until_s = request.sure_until_s if first.kind == "power" else -math.inf
             for place in places:
                 if obstacle := _obstacle(place, first.direction, is_upgraded):
                     problem = problem or obstacle
                     continue
                 found, flaw = _spans(limits, request.value_field, place, config)
-                spans[place, first.direction, first.is_default] += found
+                spans[place, first.direction, first.is_default, until_s] += found
                 bad_value = bad_value or flaw
     except (Unusable, msgspec.ValidationError) as error:
         return Reading([], str(error).replace("`$.", "`"), is_read=False)
     series = [
-        Series(event.event_id, place, direction, (is_default, request.priority), np.array(own))
-        for (place, direction, is_default), own in spans.items()
+        Series(event.event_id, place, direction, (is_default, request.priority), np.array(own), until_s)
+        for (place, direction, is_default, until_s), own in spans.items()
         if own
     ]
     is_lifted = bool(request.limits) and all(

@@ -69,7 +69,8 @@ class _Span(NamedTuple):
 def read_event(text: bytes, ven_name: str, now_s: float) -> Request:
     """What an event asks of the client with this name. Raises Unusable or a ValidationError."""
     body = msgspec.json.decode(text, type=_Body)
-    readings = [_limits_from(body, spans, now_s) for spans in _timings(body)]
+    timings = _timings(body)
+    readings = [_limits_from(body, spans, now_s) for spans in timings]
     limits = list(dict.fromkeys(limit for found, _ in readings for limit in found))
     resources, others = list[str](), defaultdict[str, list[str]](list)
     for target in body.targets or ():
@@ -81,7 +82,8 @@ def read_event(text: bytes, ven_name: str, now_s: float) -> Request:
         resources += clients
     unread = max((unread for _, unread in readings), default="")
     priority = math.inf if body.priority is None else body.priority
-    return Request(resources, limits, "targets", "values", unread, list(others.values()), priority)
+    until_s = min((_end_s(body, spans) for spans in timings), default=math.inf)
+    return Request(resources, limits, "targets", "values", unread, list(others.values()), priority, until_s)
 
 
 def end_of(text: bytes) -> float:

@@ -36,14 +36,15 @@ def caps_from(series: Sequence[Series], packs: bool = True) -> list[TemporaryCap
 
 
 def _by_rank(series: Sequence[Series]) -> Iterator[tuple[Series, list[Span]]]:
-    """Each series, with the parts of its spans that none of a lower rank covers."""
+    """Each series, with the parts of its spans that none of a lower rank overrides."""
     covered: list[tuple[float, float]] = []
     for _, equals in groupby(sorted(series, key=lambda each: each.rank), lambda each: each.rank):
         times = list(covered)
         for each in equals:
             spans: list[Span] = each.spans.tolist()
             yield each, [part for span in spans for part in _outside(span, covered)] if covered else spans
-            times += [(start_s, end_s) for start_s, end_s, _ in spans]
+            until_s = each.overrides_until_s
+            times += [(start_s, min(end_s, until_s)) for start_s, end_s, _ in spans if start_s < until_s]
         covered = _joined(times)
 
 
