@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import unpack
+from lowmere.core.grid.bounded import Bounded
 from lowmere.core.grid.cap_schedule import (
     CapSchedule,
     Period,
@@ -16,9 +17,12 @@ from lowmere.core.grid.cap_schedule import (
     lowest_by_step_kw,
     lowest_kw,
 )
-from lowmere.core.grid.site import DAY
+from lowmere.core.grid.site import DAY, Battery, Feeder, Site
 from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.live.constraint import constraints_of
+from lowmere.core.live.constraint_log import ClockDoubt, ConstraintLog
 from lowmere.core.live.interface import CapsInForce
+from lowmere.core.live.means import Flow
 from lowmere.core.protocol.caps import NO_END, TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import NewRoundInputs
@@ -99,6 +103,27 @@ def test_the_live_loop_keeps_to_each_step_and_uses_the_room_of_the_higher_ones(m
     assert means_kw[3] > 750 and means_kw[5] > 720 and means_kw[7] > 720
     logged = model.live.state.intervals["import"]
     assert [logged[FIRST + n].cap_kw for n in (1, 2)] == pytest.approx([2650 / 3, 800])
+
+
+@pytest.mark.parametrize(
+    ("steps_kw", "measured_kw", "unseen_kw", "until_s", "verdict"),
+    [
+        ((1000, 1000, 200), 600, 1500, 750, "may_be_over"),  # The true mean is 750, and the cap is 733.
+        ((200, 200, 1000), 840, -1500, 750, "may_be_over"),  # 450 and 467
+        ((1000, 1000, 200), 730, 0, 900, "under"),
+        ((200, 200, 1000), 470, 0, 900, "over"),
+    ],
+)
+def test_a_step_that_was_not_measured_counts_in_a_quarter_hours_verdict(
+    steps_kw, measured_kw, unseen_kw, until_s, verdict
+):
+    feeder = Feeder("f", 1000.0, (Site("a", 1.0, Battery(1, 1, 1, 0), 2000.0, 2000.0),), losses=0.0)
+    (constraint,), log = constraints_of(feeder, b""), ConstraintLog()
+    constraint = constraint._replace(steps_kw=dict(enumerate(steps_kw)))
+    assert constraint.possible.least <= unseen_kw <= constraint.possible.most
+    for now_s in range(0, until_s + 1, 5):
+        log.note(now_s, constraint, Flow(measured_kw, Bounded(measured_kw, measured_kw)), ClockDoubt())
+    assert log.means.intervals[0].verdict == verdict
 
 
 async def test_a_farm_keeps_to_each_step_of_its_own_limit_and_gives_back_nothing_for_an_earlier_one(tmp_path):

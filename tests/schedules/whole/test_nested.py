@@ -6,8 +6,9 @@ import pytest
 
 from tests.schedules.whole import plant
 from tests.schedules.whole.harsh import drawn_harsh
+from tests.schedules.whole.scenario import Scenario
 from tests.schedules.whole.truth import check_the_proof
-from tests.schedules.whole.visits import run, until, watch
+from tests.schedules.whole.visits import until, watch
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
@@ -41,4 +42,7 @@ def test_farms_that_hear_a_round_open_with_a_higher_limit_and_then_only_datagram
         assert max(await watch(lambda: draw_kw(world, POLE), 15)) < 60 < allowed_kw  # Their load is 52 kW.
         assert not world.farms["farm-15"].round_client.machine.limits.is_sent_to_share
 
-    run(errand, kind=plant.TREE, round_s=200, stored_kwh=(10, 11))
+    world = World(Scenario((), plant.TREE, round_s=200, beat_s=2, stored_kwh=(100, 100)))
+    for site_id in POLE:  # Only they charge, so no other cap binds.
+        world.yards[site_id].stored_kwh = 10.0
+    assert not world.run(errand).breach

@@ -60,6 +60,12 @@ class Constraint(NamedTuple):
         """The cap in force at this time, which may be 0. All of the live loop gets it here."""
         return self.steps_kw.get(int(at_s // CAP_STEP_S), self.caps_kw[slot_at(at_s)])
 
+    def possible_in_a_gap(self, at_s: float) -> Bounded:
+        """What this interval's unmeasured time counts at, beside the present cap. Its own may be another."""
+        start_s, cap_kw = at_s - at_s % INTERVAL_S, self.cap_kw(at_s)
+        caps_kw = [self.cap_kw(start_s + into_s) for into_s in range(0, INTERVAL_S, CAP_STEP_S)]
+        return self.possible.widened(max(caps_kw) - cap_kw, cap_kw - min(caps_kw))
+
     def under(self, outlook: RoundInputs) -> "Constraint":
         """This constraint with the operator's caps by time."""
         place = self.branch_id, self.nominal_kw

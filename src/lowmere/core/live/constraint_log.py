@@ -61,7 +61,7 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
 
     def note(self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt) -> None:
         """Take a reading."""
-        cap_kw, possible = constraint.cap_kw(now_s), constraint.possible
+        cap_kw, possible = constraint.cap_kw(now_s), constraint.possible_in_a_gap(now_s)
         self._latest.note(now_s, flow)
         if clock.error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
