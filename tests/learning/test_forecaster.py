@@ -12,6 +12,7 @@ from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.holidays import day_of, near, on_holiday
 from lowmere.core.grid.site import DAY, Battery, Site
 from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.limits.scales import BLOCK
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.forecasting import Forecaster, week_to_plan_on
@@ -179,6 +180,33 @@ def test_the_feeders_days_are_published_once_a_day():
     coop = Coop(demand_kw=steady_kw() * np.linspace(1, 3, steady_kw().shape[1]))
     days = [coop.run().policy.extension.feeder_days for _ in range(25)]
     assert len(set(days[:24])) == 1 and days[24] != days[0]
+
+
+def test_no_block_of_the_feeders_days_is_published_twice_so_two_versions_show_no_absent_farm():
+    demand_kw = steady_kw()
+    demand_kw[0] *= 10
+    coop = Coop(demand_kw=demand_kw)
+    first = np.frombuffer(coop.run().policy.extension.feeder_days, np.uint8)
+    coop.now += DAY - 4
+    second = np.frombuffer(coop.run(left_out=[0]).policy.extension.feeder_days, np.uint8)
+    assert np.flatnonzero(first != second).tolist() == [
+        *range(START % WEEK // BLOCK, (START % WEEK + DAY) // BLOCK)
+    ]
+
+
+def test_a_co_op_whose_farms_are_all_new_shares_their_shape_after_a_day():
+    demand_kw = daily_shape_kw()
+    demand_kw[:, :WEEK] = np.nan
+    coop, empty = Coop(demand_kw=demand_kw), local.StandaloneFarm.of(SITE).history.week_before(START + DAY)
+    assert not coop.run().published  # No farm has a reading.
+    coop.now += DAY // 2 - 4
+    morning_kw = week_to_plan_on(SITE, empty, START + DAY, coop.run().policy)[0]
+    assert morning_kw / SITE.share_kw == pytest.approx(0.15, abs=0.03)  # It stands for the unread hours too.
+    coop.now += DAY // 2 - 4
+    parts = week_to_plan_on(SITE, empty, START + DAY, coop.run().policy)[0] / SITE.share_kw
+    assert parts[:, 8:36] == pytest.approx(0.15, abs=0.03) and parts[:, 56:90] == pytest.approx(
+        0.45, abs=0.05
+    )
 
 
 def test_a_frozen_policy_has_no_forecaster():

@@ -183,7 +183,8 @@ class CheckedMerge:
             withheld = by_slot(gaps.get(site.site_id, NO_GAPS).withheld for site in sites)
             has_reading = (withheld < 255).reshape(len(sites), BLOCKS, -1).any(2)
             shares_kw = (np.array([site.share_kw for site in sites])[:, None] * has_reading).sum(0)
-            days = feeder_days(LAYOUT.unpack(np.atleast_2d(summed_kw).sum(0))["days_kw"], shares_kw, now)
+            days_kw = LAYOUT.unpack(np.atleast_2d(summed_kw).sum(0))["days_kw"]
+            days = feeder_days(days_kw, shares_kw, now, days, active.extension.feeder_day)
         return candidate.extended(replace(candidate.extension, feeder_days=days, feeder_day=now // DAY))
 
     def _next_price(
