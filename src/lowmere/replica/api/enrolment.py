@@ -16,7 +16,14 @@ from lowmere.core.secagg.mask_keys import Key
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.errors import UserError
 from lowmere.replica.api.clock import check_clock_against_rounds
-from lowmere.replica.api.feeders import home_of, named_feeders, put_roster, read_settings, register_of
+from lowmere.replica.api.feeders import (
+    home_of,
+    named_feeders,
+    put_roster,
+    read_settings,
+    register_of,
+    rosters_of,
+)
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes, update
 from lowmere.replica.ownership.heartbeat import (
     DEAD_AFTER_BEATS,
@@ -31,7 +38,7 @@ from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import exchange_replica_list
-from lowmere.store.client import Put, StoreUnavailable, under, value_of
+from lowmere.store.client import Put, StoreUnavailable, under
 from lowmere.store.credentials import Enrolment, KeyClaim, MeterEnrolment, Register
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.recovery_marker import marker_in
@@ -90,13 +97,8 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
 @routes.get("/api/v1/invitation-terms", role="viewer")
 async def all_invitation_terms(call: RequestContext) -> dict[str, InvitationTerms]:
     """Every feeder's invitation terms."""
-    (sizes,), settings = await call.read(layout.FEEDERS), await read_settings(call)
-    terms = {}
-    for feeder_id in value_of(sizes, dict[str, int], {}):
-        (rosters,) = await call.read(layout.FeederKeys(feeder_id).roster)
-        if feeder := value_of(rosters, Feeder, None):
-            terms[feeder_id] = InvitationTerms.of(feeder, settings.round_s)
-    return terms
+    rosters, settings = await rosters_of(call), await read_settings(call)
+    return {name: InvitationTerms.of(feeder, settings.round_s) for name, feeder in rosters.items()}
 
 
 @routes.post("/api/v1/invitations", role="operator")

@@ -17,7 +17,7 @@ from lowmere.core.grid.plausibility import (
     likely_mistakes,
     when,
 )
-from lowmere.core.grid.site import DAY, MAIN_TARIFF, Feeder
+from lowmere.core.grid.site import DAY, MAIN_TARIFF
 from lowmere.core.grid.time import checked_timezone, time_at
 from lowmere.core.protocol.codec import decode, encode, encode_as
 from lowmere.core.protocol.price_book import (
@@ -32,7 +32,7 @@ from lowmere.core.protocol.price_book import (
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import UserError
 from lowmere.replica.answers.tariff import Price
-from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.feeders import read_settings, rosters_of
 from lowmere.replica.api.routes import (
     HOW_TO_INSIST,
     Conflict,
@@ -95,10 +95,8 @@ async def list_tariffs(call: RequestContext) -> list[TariffCoverage]:
     """Every tariff that has farms, terms or coming prices, and how long its prices last."""
     await refuse_if_outvoted(call.client)
     farms = Counter[str]()
-    for feeder_id in await named_feeders(call.client, None):
-        (rosters,) = await call.client.read(Get(layout.FeederKeys(feeder_id).roster))
-        for roster in rosters:
-            farms.update(decode(roster.value, Feeder).farms_by_tariff)
+    for feeder in (await rosters_of(call)).values():
+        farms.update(feeder.farms_by_tariff)
     return list(await read_coverage(call.client, _now(call), farms))
 
 
