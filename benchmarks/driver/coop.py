@@ -58,10 +58,12 @@ class Coop:
             (writer := csv.DictWriter(file, rows[0])).writeheader()
             writer.writerows(rows)
 
-    async def found(self, replicas: int) -> None:
+    async def found(self, replicas: int, workers: int = 1) -> None:
+        self.workers = workers  # on each replica, with as many relays
         self.replicas = {name: self.new_replica(name) for name in "abcde"[:replicas]}
         places = [f"--replica={_place(replica)}" for replica in self.replicas.values()]
-        await self.must("init", self.office, "--operator", ENGINEER, "--round-s", self.round_s, *places)
+        settings = "--operator", ENGINEER, "--round-s", self.round_s, "--workers", workers
+        await self.must("init", self.office, *settings, *places)
         self._operator = tomllib.loads((self.office / "operator.toml").read_text())
         self.tokens[ENGINEER] = self._operator["token"]
         self._api = Api(self.office / "replicas.crt", self._patience.request)
@@ -73,10 +75,11 @@ class Coop:
     async def bring_in(self, verb: str, name: str, **fields: Any) -> Machine:
         """`add` or `replace` a replica. `fields` are recorded with the command that changes the list."""
         new = self.new_replica(name)
+        words = "replicas", verb, _place(new), "--workers", self.workers
         if verb == "add":  # The first call only makes its folder.
-            await self.must("replicas", verb, _place(new))
+            await self.must(*words)
             self._install(new)
-        await self.must("replicas", verb, _place(new), **fields)
+        await self.must(*words, **fields)
         if verb != "add":
             self._install(new)
         self.replicas[name] = new

@@ -32,6 +32,7 @@ def parse() -> argparse.Namespace:
     add("out", type=lambda text: Path(text).resolve(), help="a new folder, for the record and the logs")
     add("--seed", type=int, default=0, help="of the faults and the clients' choices, but not their timing")
     add("--replicas", type=int, choices=(3, 5), default=3, help="at the start")
+    add("--workers", type=int, choices=(1, 2, 3), default=1, help="on each replica, with as many relays")
     layouts = "the live sum steers; two meters do; or the live sum, with a branch and an export cap"
     add("--layout", choices=("sum", "meters", "branches"), default="sum", help=layouts)
     add("--minutes", type=float, help="of faults; otherwise each kind comes once, in about 40 minutes")

@@ -133,7 +133,8 @@ class Faults:
 
     def _crash(self, machine: Machine, role: str) -> None:
         send(signal.SIGKILL, found := machine.processes(role))
-        self._coop.record("processes", role=role, is_right=len(found) == 1)
+        expected = self._coop.workers if role in ("worker", "relay") else 1
+        self._coop.record("processes", role=role, is_right=len(found) == expected)
 
     async def _expect_progress(self) -> None:
         """A change must be taken, and a round end, within a minute."""
@@ -214,6 +215,7 @@ class Faults:
 
     @episode("farms", "workers")
     async def cut_relay(self, how: str) -> None:
+        """A replica's first relay, which alone reserves ticks. Its others still serve."""
         victim, others = [self._victim()], list(self._coop.farms.values()) if how == "farms" else self.all
         with noted(self._coop, f"cut relay from {how}", victim), dropping(victim, others, RELAY_PORT):
             await asyncio.sleep(LONG_S)

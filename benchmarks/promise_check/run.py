@@ -27,7 +27,7 @@ class Run:
         self._tasks, self._calm, self._over = asyncio.TaskGroup(), asyncio.Event(), asyncio.Event()
 
     async def run(self) -> None:
-        await self._coop.found(self._options.replicas)
+        await self._coop.found(self._options.replicas, self._options.workers)
         await self._clients.prepare()
         await self._coop.enrol()
         try:
