@@ -21,8 +21,12 @@ In the other direction, such an owner still relies on its estimate of when a tic
 A second leak showed on a narrow link, where keepers logged two entries for one tick. Replicas had two relays each, and links were being lost. Each owner had a majority of the replicas, by different relays.
 Now only a replica's first relay reserves ticks. While that relay is down, its replica does not count, as if it were down too. A majority of each replica's relays would also do, but owners would have to agree on how many there are.
 
+A third came with [ticks that are shortened](feeders-that-tick-together.md). An owner that was cut off from one relay brought a tick 5 s forward, summed it with the other relays' farms, and died. Its successor reached only that relay, whose farms had missed the new timing.
+By their clock the tick began after the lease, so it was summed again. Now an owner with no majority's word passes over any tick that began within a tick of the lease's end, and begins the next at once. That costs a round trip to the farms; waiting a tick would lapse grants.
+It assumes that the farms it hears are less than a tick behind the last owner. Joining a group moves them by less, and so does an early tick, but the two together could move them by more if the farms miss every timing of both.
+
 That wait used to be only for an inherited epoch. A new owner that dealt afresh could use its predecessor's last tick before any relay had answered (live schedule 282). It now waits too.
 
 An owner that has reached a majority of the relays and then loses them opens no sum until it has them back or is replaced. That takes faults on most replicas, or a cut that deposes it.
 
-**A test that changed.** `test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent` has links that take 2 s each way. So it runs 4 s longer, for the same two sums.
+**A test that changed.** `test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent` has links that take 2 s each way. So it runs 4 s longer, for the same two sums. In its two cases with no majority's word, their numbers are now one higher.

@@ -188,7 +188,8 @@ def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(rel
     feeder.asked.update({relay: AskedTick() for relay in restarted})
     feeder.link_delays_s = lambda relay: [2.0] * (len(relays) > 1)  # A lone relay never answers.
     take_over(feeder, 0.5, relays=relays)
-    assert [each.tick for each in feeder.run(2.4)] == [asked + 1, asked + 2]
+    first = asked + 1 + (len(relays) == 1 or restarted == "abc")  # With no majority's word it skips a number.
+    assert [each.tick for each in feeder.run(2.4)] == [first, first + 1]
     assert_one_entry_a_tick(feeder)
 
 

@@ -6,9 +6,11 @@ import pytest
 
 from lowmere.core.protocol.live_sum.messages import TickTiming
 from lowmere.core.protocol.live_sum.tick_groups import CLOSE_S, GROUP_FARMS, TickGroups
+from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.secagg.live.values import LATE_TICKS, TICK_S
+from tests.secagg.live_rig import RELAYS, Feeder
 from tests.secagg.test_live_sum import assert_exact, longest_gap_s
-from tests.secagg.test_live_takeover import assert_one_entry_a_tick, running
+from tests.secagg.test_live_takeover import assert_one_entry_a_tick, running, take_over
 
 
 @pytest.mark.parametrize("loses_timings", [False, True])
@@ -34,6 +36,56 @@ def test_a_feeder_joins_its_group_in_two_ticks_with_exact_sums_and_no_longer_gap
     assert longest_gap_s(feeder) <= TICK_S + 1 and max(each.age.max() for each in readings) <= LATE_TICKS
     assert not readings[-1].age.any()
     assert all((each.taken_s - first_s + CLOSE_S) % TICK_S < 2 * CLOSE_S for each in readings[2:])
+
+
+def shorten_next_tick(feeder: Feeder, lead_s: float, deaf: list) -> None:
+    """Run until a tick has its sum, and bring the next forward. These farms miss every timing from now on."""
+    while not feeder.run(0.01):
+        pass
+    feeder.datagram_delays_s = lambda farm, told: [] if farm in deaf and type(told) is TickTiming else [0.0]
+    (groups := TickGroups()).lead_s("first", 100, feeder.readings[-1].taken_s - lead_s)
+    feeder.owner.join_group(feeder.now_s, groups)
+    feeder._flush()
+
+
+@pytest.mark.parametrize("restarted", ["", "a"])
+def test_a_new_owner_asks_nothing_of_a_tick_that_the_last_one_brought_forward_unknown_to_its_farms(restarted):
+    feeder = running(48)
+    feeder.link_delays_s = lambda relay: [0.0] * (relay != "c")
+    shorten_next_tick(feeder, 5, deaf=[farm for farm in feeder.farms if farm.relay == "c"])
+    (early,) = feeder.run(0.6)
+    feeder.link_delays_s, feeder.datagram_delays_s = lambda relay: [0.0], lambda farm, told: [0.0]
+    take_over(feeder, 0.2, relays=["c"])
+    for relay in restarted:
+        feeder.asked[relay] = AskedTick()
+        feeder.owner.relay_linked(feeder.now_s, relay)
+    assert feeder.run(1)[0].tick > early.tick
+    assert_exact(feeder)
+    assert_one_entry_a_tick(feeder)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_sums_are_exact_and_single_when_owners_die_as_they_shorten_ticks_and_timings_are_lost(seed):
+    feeder = running(seed=seed)
+    rng = feeder.rng
+    for _ in range(10):
+        unlinked, restarted = rng.choice(RELAYS, 2)
+        feeder.link_delays_s = lambda relay, unlinked=unlinked: [0.0] * (relay != unlinked)
+        lost = rng.random()
+        shorten_next_tick(feeder, rng.uniform(0.1, 5), [each for each in feeder.farms if rng.random() < lost])
+        feeder.run(rng.uniform(0, 1.2))
+        feeder.link_delays_s, feeder.datagram_delays_s = lambda relay: [0.0], lambda farm, told: [0.0]
+        feeder.asked[restarted] = AskedTick()
+        take_over(feeder, rng.uniform(0, 3), relays=rng.permutation(RELAYS)[: rng.integers(1, 4)].tolist())
+        for farm in feeder.farms:
+            feeder.connect(farm)
+        assert feeder.run(3)
+        take_over(feeder, 0.1)
+        for farm in feeder.farms:
+            feeder.connect(farm)
+        feeder.run(2)
+    assert_exact(feeder)
+    assert_one_entry_a_tick(feeder)
 
 
 def test_a_full_group_takes_no_feeder_until_one_leaves():

@@ -10,6 +10,7 @@ from lowmere.core.protocol.live_sum.messages import PadStock, TickReport
 from lowmere.replica.ownership.shedding import Shedding
 from tests.schedules.history import FarmSaid
 from tests.schedules.whole.scenario import REPLICAS, Fault
+from tests.schedules.whole.truth import checked_verdicts
 from tests.schedules.whole.visits import run, status_of, until, watch
 from tests.schedules.whole.world import World
 
@@ -135,6 +136,7 @@ def test_a_shed_feeder_is_named_in_status_and_is_signalled_again_with_no_deal(mo
         shed.add(world.feeder.feeder_id)
         await until(is_named, 20)
         await until(lambda: len(unsignalled(world)) == len(world.farms), 40)
+        assert await checked_verdicts(world) == {"import": "not_measured"}
         await asyncio.sleep(200)
         shed.clear()
         await until(lambda: not unsignalled(world), 40)

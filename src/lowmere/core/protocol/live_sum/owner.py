@@ -235,9 +235,7 @@ class OwnerLiveSum:
         if self._clock.tick < self._asked.last:
             self._presence.renumber(self._asked.last)
         if now_s >= self.deals.early_due_s or self._clock.tick < self._asked.last:
-            self._clock = TickClock(max(self._clock.tick, self._asked.last) + 1, now_s)
-            self._begin_tick()
-            self._send_timing(now_s, sorted(self._presence.answering().union(self._presence.connected)))
+            self._begin_early_tick(now_s)
         if now_s >= self._wait.due_s:
             self._close(now_s)
         if now_s >= self._repeat_due_s:
@@ -278,6 +276,11 @@ class OwnerLiveSum:
         if now_s >= self._clock.next_s and not self._inheritance:
             self._clock.count(now_s)
             self._begin_tick()
+
+    def _begin_early_tick(self, now_s: float) -> None:
+        self._clock = TickClock(max(self._clock.tick, self._asked.last) + 1, now_s)
+        self._begin_tick()
+        self._send_timing(now_s, sorted(self._presence.answering().union(self._presence.connected)))
 
     def _begin_tick(self) -> None:
         """Farms that lost their relay with the last owner try another only once a signal is overdue."""
@@ -339,6 +342,8 @@ class OwnerLiveSum:
             self._wait.end()
         elif not self.may_ask() or not self._asked.is_known(self._clock):
             self._wait.due_s = now_s + RETRY_S
+        elif self._asked.pass_over(self._clock):
+            self._begin_early_tick(now_s)
         elif not self._asked.reserve(self._clock.tick):
             self._wait.hold()
         elif self.deals.ask(min(self._clock.began_s, now_s)):

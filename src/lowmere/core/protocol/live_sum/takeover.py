@@ -54,8 +54,19 @@ class AskedTicks:
                 self.last = max(self.last, answer.tick)
 
     def is_known(self, clock: TickClock) -> bool:
-        """Whether `last` covers this tick. No earlier owner can ask about one that began after its lease."""
+        """Whether a majority has told us of earlier owners' ticks, or this one began after their leases."""
         return len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
+
+    def pass_over(self, clock: TickClock) -> bool:
+        """Count as asked a tick that `is_known` only by its time, if that is too close. True if it was.
+
+        The last owner may have begun it up to a tick sooner, unknown to the farms that we take the time from.
+        It can't have asked about the next one, so that may begin at once.
+        """
+        if len(self._answered) >= self._majority or clock.began_s - TICK_S >= self._began_s + OVERLAP_S:
+            return False
+        self.last, self._began_s = clock.tick, -math.inf
+        return True
 
     def reserve(self, tick: int) -> bool:
         """Ask every relay for this tick, once. Returns whether a majority of the replicas have given it.
