@@ -1,15 +1,19 @@
 """Signers that vote at the same time publish nothing ahead of the copies, and none has to vote again."""
 
 import asyncio
+import contextlib
 import time
 
 import pytest
 
 from lowmere.core.protocol.codec import encode
-from lowmere.replica.signer.signing import Signer, _Overtaken
+from lowmere.core.protocol.outcome import signers
+from lowmere.core.protocol.signer import signed_by
+from lowmere.replica.signer.signing import Signer, SigningRecord, _Overtaken
 from lowmere.store import layout
 from lowmere.store.client import Client, Delete, under
 from lowmere.store.copy_notes import CopyNote
+from lowmere.store.votes import votes_in
 from tests.deployment.coop import until
 from tests.protocol.replicas import credentials
 from tests.protocol.test_signer import KEYS
@@ -53,3 +57,40 @@ async def test_before_the_upgrade_a_vote_that_was_not_announced_makes_an_early_s
     with pytest.raises(_Overtaken):
         await signer._store(ballot)
     assert not ballot.announced and (await signer._decide("feeder", 1)).announced
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+@pytest.mark.parametrize("seed", range(3))
+async def test_signers_that_lose_power_after_announcing_sign_no_second_outcome_of_the_round(
+    store,  # noqa: F811
+    monkeypatch,
+    names,
+    seed,
+    is_upgraded,
+):
+    (chance := store.chance).seed(seed)
+    await store.txn((), [] if is_upgraded else [Delete(layout.UPGRADED)])
+    owns, votes, txn = credentials(SIGNING, names), [], store.txn
+    disks = [Disk() for _ in owns]
+
+    async def txn_and_keep_votes(*request, **options):
+        result = await txn(*request, **options)
+        votes.extend(store._do(under(KEYS.votes)) + store._do(under(layout.COMING_VOTES)))
+        return result
+
+    async def vote_until_power_fails(own, disk: Disk) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(chance.choice([0.001, 0.003, 0.005, 1])):
+                await Signer(store, store.clock, disk, lambda: own, int, has_copy=True)._look()
+        disk.records.append(chance.choice([disk.load(), disk.records[0], SigningRecord()]))
+
+    monkeypatch.setattr(store, "txn", txn_and_keep_votes)
+    for outcome in (outcomes := [store.outcome(1, variant) for variant in range(2)]):
+        store.write(outcome)
+        for _ in range(2):
+            await asyncio.gather(*map(vote_until_power_fails, owns, disks))
+            assert not await store.version()  # No copy holds it.
+    ever = votes_in(list(dict.fromkeys(votes)))
+    signed, rival = (signers(signed_by(ever, encode(each)), owns[0].replicas) for each in outcomes)
+    assert signed and not rival
