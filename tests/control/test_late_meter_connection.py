@@ -5,6 +5,7 @@ from pytest import approx
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs, step
 from lowmere.core.control.tracking import ControlSample, new_states
+from tests.open_bugs import still_open
 
 LOAD_KW, IMPORT_KW, LATE_S = 27.0, 90.0, 8
 
@@ -23,3 +24,14 @@ def test_two_rises_in_a_row_behind_a_meter_that_has_become_late_keep_the_connect
         sample = ControlSample(float(now_s), shown_kw, 0.0, battery_kw(now_s), battery_kw(now_s + 5), 100.0)
         told_kw.append(step(state, sample, inputs))
     assert LOAD_KW + max(told_kw) == approx(IMPORT_KW)
+
+
+@still_open("after a meter was late, load that rises with a slow battery's setpoint passes for that")
+def test_load_that_rises_before_a_slow_battery_has_answered_comes_off_its_command():
+    state = new_states(1)[0]
+    state["meter_sync_score"], state["grant_kw"] = -63.0, 65.0  # It has been late, but is now prompt.
+    bounds, battery = Bounds(200.0, 200.0, import_kw=IMPORT_KW), BatteryParams(900.0, 65.0, 0.95, 0.0)
+    inputs = StepInputs(Targets(from_grid_kwh=900.0), bounds, battery)
+    for now_s, load_kw, told_kw in (15.0, LOAD_KW, 60.0), (18.0, LOAD_KW, 60.0), (21.0, LOAD_KW + 2, 63.0):
+        power_kw = step(state, ControlSample(now_s, load_kw, 0.0, 60.0, told_kw, 100.0), inputs)
+    assert load_kw + power_kw <= IMPORT_KW + 0.01
