@@ -23,6 +23,7 @@ from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.noise import noise_on
 from tests.limits.coop import CAP_KW, FEEDER, START, changed, steady_kw
 from tests.limits.trees import TreeCoop, random_tree, with_tree
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 GUARD_KW = 400
@@ -39,6 +40,14 @@ def test_every_total_covers_eight_farms_so_every_difference_of_totals_does():
     for feeder in trees():
         assert layout_problem(feeder) is None
         assert min(Counter(feeder.sections).values()) >= MIN_SUM and feeder.section_count <= MAX_SUMMED + 1
+
+
+@still_open("a new site can move one other farm between sections, whose totals then differ by that farm")
+def test_a_new_site_moves_no_other_farm_between_sections_alone():
+    feeder = with_tree((Branch("spur", CAP_KW), 37))
+    before = replace(feeder, sites=feeder.sites[:-1])
+    moved = sum(was != now for was, now in zip(before.sections, feeder.sections, strict=False))
+    assert moved == 0 or moved >= MIN_SUM
 
 
 def test_a_branchs_sum_has_only_its_own_farms():

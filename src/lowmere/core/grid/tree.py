@@ -2,7 +2,7 @@
 
 Going up from the leaves, a branch's farms that are in no section yet form one if they are enough. Otherwise
 they pass to its parent. The head's last few borrow what they lack from the largest sections, or if those
-can't spare that, take in the smallest. So every total, and every difference of totals, covers whole sections.
+can't spare that, take in the smallest. So any difference of one sum's totals covers whole sections.
 
 A branch with a section wholly below it is *summed*, and only the MAX_SUMMED with the most farms may be. Any
 other is held with no sum. Sections follow the wiring and the roster alone, and never a cap or who is present,
