@@ -70,6 +70,8 @@ def test_bad_changes_are_refused_and_change_nothing(coop):
         ("farms/nobody", {"share_kw": 1}, "no farm nobody"),
         ("farms/nobody/revoke", {}, "no farm nobody"),
         ("farms", farm | {"site_id": "é" * 33}, "64 printable bytes"),
+        ("farms", farm | {"site_id": "pasted "}, "space"),
+        ("feeders", {"feeder_id": " pasted", "cap_kw": 100}, "space"),
         ("farms", farm | {"site_id": "x", "feeder_id": "none"}, "no feeder none"),
         ("feeders", {"feeder_id": "bad", "cap_kw": 1}, "already"),
         ("feeders/bad/nominal-cap", {"cap_kw": 0}, "cap_kw"),

@@ -294,3 +294,10 @@ def checked_id(text: str) -> str:
     ):
         raise ValueError(f"{text[:80]!r} is not an id of 1 to {MAX_ID_BYTES} printable bytes, without braces")
     return text
+
+
+def checked_new_id(text: str) -> str:
+    """As `checked_id`, for one that is being added. A roster's file could not keep a space at either end."""
+    if checked_id(text) != text.strip():
+        raise ValueError(f"{text!r} begins or ends with a space; expected {text.strip()!r}")
+    return text

@@ -4,7 +4,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from lowmere.core.grid.plausibility import branch_doubts, export_cap_doubts
-from lowmere.core.grid.site import Amount, Branch, Feeder, checked_id
+from lowmere.core.grid.site import Amount, Branch, Feeder, checked_new_id
 from lowmere.core.limits.export import export_share
 from lowmere.core.limits.layout import tree_problem
 from lowmere.replica.answers.farms import CapKw
@@ -33,7 +33,7 @@ class BranchChange(Struct, frozen=True, forbid_unknown_fields=True):
     export_cap_kw: Amount | UnsetType | None = UNSET  # None lifts it; if left out, it stays as it is
 
     def __post_init__(self) -> None:
-        checked_id(self.branch_id)
+        checked_new_id(self.branch_id)
 
 
 class NewExportCap(Struct, frozen=True, forbid_unknown_fields=True):

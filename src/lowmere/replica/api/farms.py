@@ -15,7 +15,7 @@ from lowmere.core.grid.site import (
     Feeder,
     Site,
     Timeout,
-    checked_id,
+    checked_new_id,
 )
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
@@ -51,7 +51,7 @@ class NewFarm(FarmRow, frozen=True, forbid_unknown_fields=True):
     """A farm to put on a roster: a row of sites.csv."""
 
     def __post_init__(self) -> None:
-        checked_id(self.site_id)
+        checked_new_id(self.site_id)
         checked_tariff_id(self.tariff_id)
 
 
@@ -90,7 +90,7 @@ class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
     cap_kw: CapKw
 
     def __post_init__(self) -> None:
-        checked_id(self.feeder_id)
+        checked_new_id(self.feeder_id)
 
 
 class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
