@@ -26,7 +26,8 @@ One new site moved one to seven other farms between sections in 349 of 2,000 ran
 - A site's 5-minute limit on export held through restarts, with and without a link.
 - On the real programs, one farm of the last release shared a transformer with two upgraded ones. Under a cap of 120 kW on export they gave 86, and the old one was named. Once it was upgraded they gave 117.
 - A study of 112 dairies on seed 4217, with a spur and four transformers, earned 0.873 of the optimum with meters and 0.864 without. Neither had a breach or a farm worse off. That was before these changes.
+- With two pollers on one store, the overtaken one could neither bring back a cancelled event nor cancel a new one.
 
-Only read: a cancelled event during a change of poller, and batteries with long timeouts.
+Batteries with long timeouts were only read.
 
 The replaced tests of `test_branches`, both `test_constraints`, `test_nested_branches`, `test_sections` and `test_live_sum_handover` were read beside their predecessors. They are as strict: each refusal that went is of a layout that is now held, and tested for totals of eight.
