@@ -162,10 +162,15 @@ class Deals(Generic[AnyEpoch]):
 
     def ask(self, taken_s: float) -> bool:
         """Ask the keepers of only one epoch to total the tick. False if too few reports are fresh."""
-        if self._is_time_to_switch() and self.epochs[1].ask(self._presence.tick, taken_s):
-            del self.epochs[0]
-            return True
-        return self.epochs[0].ask(self._presence.tick, taken_s)
+        tick = self._presence.tick
+        if self._is_time_to_switch():
+            old, new = self.epochs
+            if new.ask(tick, taken_s):
+                del self.epochs[0]
+                return True
+            if tick == new.terms.first_tick and self._has_failed(old) and len(new.stocked) >= MIN_SUM:
+                return False  # Its record or tags are on their way. Failed keepers would waste the tick.
+        return self.epochs[0].ask(tick, taken_s)
 
     # For the window.
 

@@ -338,6 +338,7 @@ class OwnerLiveSum:
 
     def _close(self, now_s: float) -> None:
         self._presence.give_up_departed()
+        in_use = self.deals.epochs[:1]
         if not self.deals.epochs or self._clock.tick <= self._asked.last:
             self._wait.end()
         elif not self.may_ask() or not self._asked.is_known(self._clock):
@@ -350,6 +351,8 @@ class OwnerLiveSum:
             self._asked.last = self._clock.tick
             self._wait.end()
             self._repeat_due_s = now_s + REPEAT_S
+            if self.deals.epochs[:1] != in_use:  # Or a further deal would push it out of the farms' reports.
+                self._send_timing(now_s, sorted(self._presence.answering()))
         else:
             self._wait.go_on(now_s)
 
