@@ -8,6 +8,7 @@ import pytest
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
+    Ack,
     FallBack,
     Hello,
     MaskedShare,
@@ -173,9 +174,12 @@ async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
     assert not farm.is_open and all(other.is_in for other in scene.farms[1:])
 
 
-async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
+@pytest.mark.parametrize("ping", [Ping(1.0, uptime_s=1.0), Ping(1.0)])
+async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch, ping):
     monkeypatch.setattr(ClockCheck, "heard", lambda *_: 1 / 0)
-    scene.farms[0].say(Ping(1.0, uptime_s=1.0))
+    scene.farms[0].say(ping)
+    await settle()
+    scene.farms[3].say(Ack(0, 0))  # A ping that only tells the time waits, and shares this one's batch.
     await settle()
     assert [farm for farm in scene.farms if not farm.is_in] == scene.farms[:1]
 
