@@ -71,6 +71,10 @@ PRYING = provocation(
     "tick % 20 or [self._send(list(self.keepers.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
     "last.numbers[n:], ages[n:], last.ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
 )
+# The true entry could overtake the one of seven farms, which keepers would then refuse as a repeat.
+WITHHOLDING = provocation(
+    EPOCH, "data, tick = msgpack.encode(", "if self._asked.entry.tick % 40 == 20: return"
+)
 # Half of the farms hear a message after the run's last tick, and so record that tick.
 PINGING_LAST = provocation(
     "farm/round_client.py",
@@ -88,6 +92,7 @@ SCENARIOS = {
     "two epochs": Scenario(False, ({"round": 2, "do": "cut_off", "sites": 0.1},), rounds=2),
     "lost signal": Scenario(True, (in_round_1("pause", 1500, 100),), deaf=0.3),
     "shock": Scenario(True, shock_kw=50.0),
+    "falling load": Scenario(False, shock_kw=-20.0),  # It frees room that was not awarded.
     "late meters": Scenario(True, delay_s=30.0),
     "backups": Scenario(True, shock_kw=50.0, backup_part=0.55),
     "replays": Scenario(True, (), (REPLAYING,)),
@@ -95,7 +100,7 @@ SCENARIOS = {
     "cut-off owner": Scenario(
         True, (in_round_1("isolate", 100, 250),), (STAYING, RELAY_STAYING, TICKING_ON), replicas=3
     ),
-    "prying owner": Scenario(False, (), (PRYING,)),
+    "prying owner": Scenario(False, (), (PRYING, WITHHOLDING)),
     "false pads": Scenario(
         False, ({"round": 1, "do": "spoil", "how": "lowest", "sites": [HOSTILE]},), (FALSE_PADS,)
     ),
@@ -154,7 +159,7 @@ BUGS = {
         {Invariant.AWARD},
     ),
     "a live sum releases room beyond the awards": Bug(
-        "two epochs", FARM, STEPPING, on_signals("reading_age_s=0.0"), {Invariant.AWARD}
+        "falling load", FARM, STEPPING, on_signals("reading_age_s=0.0"), {Invariant.AWARD}
     ),
     "the connection is ignored": Bug(
         "shock",

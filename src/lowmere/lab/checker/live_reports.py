@@ -84,7 +84,8 @@ class LiveReports:
         self._queries: dict[tuple[int, int], StockQuery] = {}  # by epoch and first stock
         self._kept: dict[int, Terms] = {}  # by epoch
         self._challenges: dict[bytes, int] = {}  # by seal
-        self._entries: dict[int, tuple[int, Entry]] = {}  # the last few, by tick, each after its epoch
+        # The last few, each after its epoch, by their answer's type and tick. A piece can overtake a poll.
+        self._entries: dict[tuple[type, int], tuple[int, Entry]] = {}
         self._answered: dict[tuple[bytes, int], tuple[int, ...]] = {}  # by the epoch's digest, and tick
         self._digests: dict[int, bytes] = {}  # of those that it keeps, by epoch
 
@@ -100,15 +101,17 @@ class LiveReports:
             case StockQuery():
                 self._queries[message.terms.epoch, message.first] = message
             case TickEntry():
-                self._entries[message.entry.tick] = message.epoch, message.entry
-                self._entries.pop(message.entry.tick - PADS, None)
+                self._note_entry(TickAnswer, message.entry.tick, message.epoch, message.entry)
 
     def _heard_piece(self, piece: EntryPiece) -> None:
         (pieces := self._pieces[piece.epoch, piece.tick])[piece.index] = piece.data
         if len(pieces) == piece.count:
             data = b"".join(data for _, data in sorted(self._pieces.pop((piece.epoch, piece.tick)).items()))
-            self._entries[piece.tick] = piece.epoch, msgpack.decode(data, type=Entry)
-            self._entries.pop(piece.tick - PADS, None)
+            self._note_entry(EntryAnswer, piece.tick, piece.epoch, msgpack.decode(data, type=Entry))
+
+    def _note_entry(self, answer: type, tick: int, epoch: int, entry: Entry) -> None:
+        self._entries[answer, tick] = epoch, entry
+        self._entries.pop((answer, tick - PADS), None)
 
     def sent(self, message: LiveFromFarm, is_honest: bool) -> None:
         """Judges a stock, or a keeper's answer. A hostile farm's stock is only opened."""
@@ -117,7 +120,9 @@ class LiveReports:
                 self._sent_stock(deal, message, is_honest)
             case StockSketch() if query := self._queries.get((message.epoch, message.first)):
                 self._sent_sketch(query)
-            case EntryAnswer() | TickAnswer() if is_honest and (asked := self._entries.get(message.tick)):
+            case EntryAnswer() | TickAnswer() if is_honest and (
+                asked := self._entries.get((type(message), message.tick))
+            ):
                 self._sent_answer(*asked, message.totals)
 
     def opened(self, report: TickReport | Report, is_honest: bool = True) -> list[tuple[OpenedStock, float]]:
