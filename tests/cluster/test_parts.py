@@ -177,6 +177,20 @@ async def test_messages_that_never_come_are_given_up():
         await counts.catch_up({"a": 1}, 0.01)
 
 
+@pytest.mark.parametrize("later_ones_come", [True, False])
+async def test_missing_messages_count_as_lost_only_once_later_ones_have_come(later_ones_come):
+    counts = MessageCounts({"a": (connection := Counted())}.copy)
+    await counts.newly_sent()
+    await counts.catch_up({"a": 5}, 0.01)
+    connection.received += later_ones_come
+    await counts.catch_up({"a": connection.received + 5}, 0.01)
+    waiting = asyncio.create_task(counts.catch_up({"a": connection.received + 6}, 60))
+    assert await is_waiting(waiting)
+    connection.receive()
+    assert await is_waiting(waiting) != later_ones_come
+    waiting.cancel()
+
+
 # The recorder's packed control steps and live signals.
 
 
