@@ -35,3 +35,24 @@ The hours of a UTC day before its first version are still sent twice, and a `go-
 | `tariff list` | 7.2, 8.9, 6.4 | 2.3, 2.6, 2.2 |
 
 **Changed tests, read a second time.** `test_a_new_list_lengthens_no_command…` is stricter with its lower firm cap: it now asserts that the allowance is under the award, without which its two cases could not differ. The refusal tests in `limits/test_check.py` and `cluster/test_rounds.py` run the rules that they ran before, under the name `unrestrained`, with the same assertions.
+
+## Each command's time
+
+Seconds, one run each. The command and three replicas shared four cores with two other small co-ops, on a machine with a load of 50 to 150. Farms were listed, and not running.
+
+| command | 24 farms | 100,000 on 1,000 feeders |
+|---|---|---|
+| status (prints 9,006 lines at 100,000) | 1.8 | 2.5 |
+| status --feeder; rounds; why; changes | 1.5; 1.3; 1.2; 0.9 | 2.2; 1.1; 1.7; 2.3 |
+| farms list --feeder | 1.1 | 2.0 |
+| farms add; change; invite; revoke; remove | 2.0; 1.7; 1.6; 3.2; 2.5 | 4.0; 2.0; 2.1; 2.6; 1.4 |
+| caps add; caps list | 3.6; 1.8 | 2.5; 2.5 |
+| tariff set; pause; resume; replicas list | 1.9; 1.2; 1.5; 0.9 | 1.4; 3.7; 1.5; 1.9 |
+| backup | 1.2 | 3.7 |
+| export; apply --dry-run | 0.7; 1.0 | 9.3; 18.1 |
+| apply of the last 70,571 farms, beside a second apply | | 50.4 |
+| Python: export, then apply one move and one feeder's removal | | 44.4 |
+| farms invite --new | | 88.9 |
+| farms list | 1.1 | 5.1 to 6.5 (before the fix: 15.3 to 16.6 in turn with it, and once 31.7) |
+| meters list | 1.6 | 3.2 to 3.4 (before: 12.4 to 21.9) |
+| tariff list | 2.4 | 2.2 to 2.6 (before: 6.4 to 9.6) |
