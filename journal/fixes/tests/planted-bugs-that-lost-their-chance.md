@@ -8,3 +8,5 @@ With that mended, "a keeper totals seven farms" was no longer caught: the keeper
 **"A live sum releases room beyond the awards"** ran on a steady load, where the sum frees almost nothing beyond the awards. After the changes to learning, no step passed its award at all. It now runs on a load that falls by two thirds, and 2,396 steps do. The same load with no bug must break nothing.
 
 No assertion changed.
+
+**Second reading, without a run.** Both are as strict: each bug must break the same claims, and each scenario with no bug must break none and still exercise them. The true entry is withheld only in the ticks of seven farms, so the repeated question still meets it.

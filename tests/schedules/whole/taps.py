@@ -47,7 +47,8 @@ def _datagrams_overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]
     """Each message once, before it is sealed."""
 
     def reply(routes: FarmRoutes, now_s: float, site_id: str, payload: bytes, reply=FarmRoutes._send, **kind):
-        if (is_sent := reply(routes, now_s, site_id, payload, **kind)) and payload:
+        is_kept = kind["is_signal"] and routes.can_signal(now_s, site_id)  # until it has found another relay
+        if ((is_sent := reply(routes, now_s, site_id, payload, **kind)) or is_kept) and payload:
             record(OwnerSaid(routes._fence, site_id, to_farm(payload), None))
         return is_sent
 
