@@ -12,10 +12,11 @@ import numpy as np
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order, answers_when_cut_off
 from tests.promise_check.farm_rules import JITTER_KW
-from tests.promise_check.plant import CAP_KW_A_FARM, Devices, TrueDraw
+from tests.promise_check.plant import CAP_KW_A_FARM, IMPORT_KW, Devices, TrueDraw
 from tests.promise_check.timeline import Cases, Timeline, grouped, rule
 
 GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
+MEASURED_S = 20.0  # SIG-1: room that two meters measured so lately may be released beyond the awards
 SHOWN_S = 12 + 5 + 1  # MON-2's ages of a reading and of its record, and a second's slack
 NOISE = 0.015  # of the cap: the live sum's standard deviation
 STEPS_PER_S = 64  # of a signal's time
@@ -134,13 +135,17 @@ def _recent(events: list[Event], now_s: float) -> list[Event]:
 
 @rule("P8 SIG-1")
 def charging_needs_a_grant(run: Timeline) -> Cases:
-    """Charging beyond the fallback allowance ends within 30 s of a signal, and stays within the award"""
+    """Charging beyond the allowance ends within 30 s of a signal, and passes the award only by meters"""
     signals = grouped(run["Signal"], "machine")
     for each in run["command"]:
         if each.kw > max(each.allowance_kw - each.load_kw, 0) + JITTER_KW:
             heard = [signal for signal in _recent(signals[each.machine], each.t) if signal.releases_awards]
-            is_leased = any(each.t + each.hold_s <= _issued_s(run, signal) + GRANT_S for signal in heard)
-            yield is_leased and each.load_kw + each.kw <= each.award_kw + JITTER_KW, each
+            leases = [signal for signal in heard if each.t + each.hold_s <= _issued_s(run, signal) + GRANT_S]
+            if run.setup.layout == "meters" and any(signal.reading_age_s < MEASURED_S for signal in leases):
+                most_kw = IMPORT_KW
+            else:
+                most_kw = each.award_kw
+            yield bool(leases) and each.load_kw + each.kw <= most_kw + JITTER_KW, each
     for status in run["status"]:
         if status.grant_kw is not None and not run.is_waking(status):
             yield status.setpoint_kw <= max(status.grant_kw, 0) + 0.01, status

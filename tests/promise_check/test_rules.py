@@ -55,7 +55,7 @@ def outcome(t, **fields):
 
 
 def signal(t, **fields):
-    sound = {"fence": 1, "issued": 64 * t, "releases_awards": True}
+    sound = {"fence": 1, "issued": 64 * t, "releases_awards": True, "reading_age_s": 20}
     return at_farm("Signal", t, **sound | fields)
 
 
@@ -107,6 +107,7 @@ def status(t, **fields):
 SOUND = [
     {
         "kind": "setup",
+        "layout": "sum",
         "t": 0,
         "epoch_s": 0,
         "round_s": 6,
@@ -211,6 +212,14 @@ def test_a_sound_record_holds_and_a_promise_without_cases_is_not_called_held():
 )
 def test_a_wrong_answer_breaks_its_promises(promises, event):
     assert set(promises.split()) <= broken(event)
+
+
+@pytest.mark.parametrize(
+    ("layout", "age_s", "may"), [("meters", 2, True), ("meters", 20, False), ("sum", 2, False)]
+)
+def test_only_a_fresh_reading_of_two_meters_lets_charging_pass_the_award(monkeypatch, layout, age_s, may):
+    monkeypatch.setitem(SOUND[0], "layout", layout)
+    assert ("SIG-1" not in broken(signal(7, fence=2, reading_age_s=age_s), command(8, kw=46))) == may
 
 
 @pytest.mark.parametrize(
