@@ -39,3 +39,9 @@ Turnaround is from the announced deadline here. 3% of farms were on feeders that
 | 100,000, with a failure | 40,000 farms made 210,000 dials in 30 s. Nine relays finished 850 handshakes a second | A farm whose dial waits in the queue of a relay that answers a datagram makes no other. With [probes](a-load-that-does-not-collapse.md), that left 31,000 dials in 30 s |
 | 400,000, a cold start | 55,000 dials a second, for good, and ten handshakes. Each farm added a dial every 2 s, and backed off to only 10 s | The same, and a farm that a full queue drops backs off to 320 s. Dials fell to a third, but 400,000 still collapsed |
 | 200,000 | One worker was taken for dead. For each feeder that moved, every relay routed all 2,000 feeders again, and was sent all that worker's keys. Relays stalled until 27 were killed. At 100,000 the stall was 3 to 6 s, in every takeover | Relays route only the feeders that changed, and keys are sent once a beat |
+| the same | Openings were spread over 30 s at most, so 200,000 opened twice as fast as 100,000. That is when the worker was given up | They are spread over up to a sixth of a round. The test of the old bound now tests the new one |
+| 300,000 | For each stock that came, a worker looked at every feeder in line for a deal: 34% of its samples. 7% of batteries had no signal after 420 s | It looks only at those that await stocks. The next run took 169 s, on processors that were about a quarter faster |
+| 100,000, with a failure | Five feeders refused their rounds. Their uploads were all in, and the new owner closed them a beat before it learnt that farms pace their redials | It knows that from the start |
+
+The changes were not timed apart: each pair of runs differs by other changes too, and by its machines. With the failure near the first deadline, the runs in order lapsed 100%, 1.7%, 1.1% and 0.004%.
+Two runs that were cut short reported wrong outcomes. Each was on a feeder that the benchmark had not read from the store within its minute, so those were unchecked. It now reads 16 at a time.
