@@ -52,9 +52,11 @@ class Absences(Struct):
 
     def so_far(self, now_s: float, site_ids: Iterable[str]) -> Iterator[tuple[str, Absence]]:
         """What to tell these farms before a check, which may come before a sum has counted them again."""
-        past = defaultdict(list)
-        for site_id, first_s, end_s in self.past if self.ended else ():
-            if (span := self.ended.get(site_id)) and end_s > span.first_s:
+        site_ids, past = list(site_ids), defaultdict(list)
+        # Each farm that greets asks for its own, and a large feeder has thousands that are others'.
+        asked = {site_id for site_id in site_ids if site_id in self.ended}
+        for site_id, first_s, end_s in [each for each in self.past if each[0] in asked] if asked else ():
+            if end_s > self.ended[site_id].first_s:
                 past[site_id].append(Absence(first_s, end_s))
         for site_id in site_ids:
             if span := self.ended.get(site_id):
