@@ -18,6 +18,7 @@ from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.signer import Digest, signed_by
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.replica.config import read_replica_config
+from lowmere.replica.history import History
 from lowmere.replica.link import gateway
 from lowmere.replica.link.gateway import PeerSocket, frame
 from lowmere.replica.signer.signing import read_credentials
@@ -94,7 +95,8 @@ class Thief:
         head = replace(decode(stored.value, Head), outcome=sign(outcome))
         head = replace(head, basis=basis or head.basis)
         puts = [Put(keys.head, encode(head)), Put(keys.digest, encode(Digest.of(head)))]
-        written = await client.txn((), [*puts, *await _evidence_for(client, outcome)])
+        evidence = await _evidence_for(client, outcome, History(self.config))
+        written = await client.txn((), [*puts, *evidence])
         while True:
             (digest,), items = await client.read(Get(keys.digest), under(keys.votes))
             others = [vote for vote in votes_in(items) if vote.key != self.own.public_key]
@@ -111,9 +113,9 @@ class Thief:
             await asyncio.sleep(0.01)
 
 
-async def _evidence_for(client: Client, outcome: Outcome) -> list[Put]:
+async def _evidence_for(client: Client, outcome: Outcome, history: History) -> list[Put]:
     """Signers repeat the check, so this copies the evidence of the round whose limits `outcome` has."""
-    for evidence in await read_evidence(client, outcome.feeder_id):
+    for evidence in await read_evidence(client, outcome.feeder_id, fetch=history.fetch):
         if evidence.limit and replace(evidence.limit, issued=outcome.limit.issued) == outcome.limit:
             policy = outcome.policy if outcome.published else None
             copy = replace(
