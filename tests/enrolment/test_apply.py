@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from datetime import date
 from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
@@ -20,6 +21,7 @@ from lowmere.provision.roster_folder import write_folder
 from lowmere.replica.answers.rosters import NewRoster, NewRosters
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, list_caps
 from lowmere.replica.api.farms import FarmChange, change_farm
+from lowmere.replica.api.holidays import list_holidays, set_holidays
 from lowmere.replica.api.rosters import list_rosters, set_rosters
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.owner.roster_sync import RosterSync
@@ -82,7 +84,9 @@ class Coop:
 
     def ask(self, method, path, body=None, into=None):
         query = dict(parse_qsl(urlsplit(path).query))
-        if method == "GET":
+        if path == "holidays":
+            answer = self.run(set_holidays(self.call, body) if method == "POST" else list_holidays(self.call))
+        elif method == "GET":
             answer = self.run(list_rosters(self.call, **query))
         else:
             body = msgspec.json.decode(msgspec.json.encode(body), type=NewRosters)
@@ -91,7 +95,7 @@ class Coop:
                 set_rosters(self.call, body, **{key: value == "true" for key, value in query.items()})
             )
             self.on_request(True)
-        return msgspec.json.decode(msgspec.json.encode(answer), type=into)
+        return msgspec.json.decode(msgspec.json.encode(answer), type=into or object)
 
     def folder(self, *feeders: Feeder) -> Path:
         write_folder(folder := next(self._folders), feeders)
@@ -139,6 +143,28 @@ def test_what_is_exported_applies_with_no_difference_and_no_write(coop_of, tmp_p
     assert coop.store.items == before and not coop.remarks
     with pytest.raises(UserError, match="is there already"):
         export(coop, tmp_path / "out")
+
+
+def test_holidays_are_exported_and_applied_and_stay_if_their_file_is_left_out(coop_of, tmp_path):
+    coop, file = coop_of(NORTH), tmp_path / "out/holidays.csv"
+    coop.ask("POST", "holidays", [date(2027, 12, 25), date(2027, 12, 26)])
+    export(coop, file.parent)
+    assert file.read_text() == "date\n2027-12-25\n2027-12-26\n" and not apply(coop, file.parent).differences
+    file.write_text("date\n2028-01-01\n2027-12-25\n")
+    planned = apply(coop, file.parent, dry_run=True).differences
+    assert list(map(str, planned)) == ["remove holiday 2027-12-26", "add holiday 2028-01-01"]
+    assert apply(coop, file.parent).differences == planned
+    file.unlink()
+    assert not apply(coop, file.parent).differences
+    assert coop.ask("GET", "holidays") == ["2027-12-25", "2028-01-01"]
+
+
+def test_a_stale_export_undoes_no_later_holiday(coop_of, tmp_path):
+    export(coop := coop_of(NORTH), tmp_path / "out")
+    coop.ask("POST", "holidays", [date(2027, 12, 25)])
+    with pytest.raises(UserError, match=r"out of date.*remove holiday 2027-12-25"):
+        apply(coop, tmp_path / "out")
+    assert coop.ask("GET", "holidays") == ["2027-12-25"]
 
 
 def test_an_export_applies_though_caps_were_lowered_under_their_firm_caps(coop_of, tmp_path):

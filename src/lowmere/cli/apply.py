@@ -17,11 +17,13 @@ if TYPE_CHECKING:
     from lowmere.operator.rosters import Applied
 
 MOST_SHOWN = 20  # lines of each kind, but every one that needs consent
-Folder = Annotated[Path, typer.Argument(help="Of feeders.csv, sites.csv and branches.csv.", file_okay=False)]
+Folder = Annotated[
+    Path, typer.Argument(help="Of feeders.csv, sites.csv, branches.csv and holidays.csv.", file_okay=False)
+]
 
 
 def export(api: ApiClient, folder: Folder) -> None:
-    """Write the co-op's feeders, branches and farms into a new folder, as `apply` reads them."""
+    """Write the co-op's feeders, branches, farms and holidays into a new folder, for `apply`."""
     done = api.client.export(folder)
     api.show(
         done,
@@ -41,7 +43,7 @@ def apply(
     wait_s: Annotated[float, typer.Option(min=0, help="How long farms have to confirm lower shares.")] = 30,
     insist: Insist = False,
 ) -> None:
-    """Add, change, move and remove farms, branches and feeders, until the co-op matches a folder.
+    """Add, change, move and remove farms, branches, feeders and holidays, until the co-op matches a folder.
 
     Each feeder changes whole or not at all. If this is interrupted, run it again.
     """

@@ -57,7 +57,7 @@ class Client:
         wait_s: float = 30.0,
         progress: Callable[[int, int], object] = lambda done, total: None,
     ) -> "Applied":
-        """Makes the co-op's feeders, branches and farms those of a folder. If it fails, run it again.
+        """Makes the co-op's rosters and holidays those of a folder. If it fails, run it again.
 
         A difference that `needs_consent` is refused without `consent`, which may be a function of the dry
         run. Farms have `wait_s` to confirm lower shares; feeders that are then still `waiting` stay as they
@@ -76,7 +76,7 @@ class Client:
         )
 
     def export(self, folder: Path | str) -> "Exported":
-        """Writes the co-op's feeders, branches and farms into a new folder, as `apply` reads them."""
+        """Writes the co-op's feeders, branches, farms and holidays into a new folder, for `apply`."""
         from lowmere.operator.rosters import export
 
         return export(self._api, Path(folder))

@@ -3,12 +3,13 @@
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import date
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from lowmere.core.grid.roster_diff import Difference, differences, homes_of, summary
+from lowmere.core.grid.roster_diff import Difference, differences, holiday_differences, homes_of, summary
 from lowmere.core.grid.site import Feeder
 from lowmere.errors import Unavailable, UserError
 from lowmere.operator.connection import UNCHANGED, Connection, segment
@@ -55,10 +56,11 @@ class _Group(NamedTuple):
 
 
 def export(connection: Connection, folder: Path) -> Exported:
-    """Writes feeders.csv, sites.csv and branches.csv into a folder that has none of them."""
+    """Writes feeders.csv, sites.csv, branches.csv and holidays.csv into a folder that has none of them."""
     feeders = [each.roster for each in read_stored(connection).values()]
-    write_folder(folder, feeders)
-    note_rows(folder, feeders)
+    holidays = connection.ask("GET", "holidays", into=list[date])
+    write_folder(folder, feeders, holidays)
+    note_rows(folder, feeders, holidays)
     farms, branches = sum(len(each.sites) for each in feeders), sum(len(each.branches) for each in feeders)
     return Exported(str(folder), len(feeders), branches, farms)
 
@@ -77,10 +79,13 @@ def apply(
     listed, stored = RosterFolder.read(folder), read_stored(connection)
     before = {feeder_id: each.roster for feeder_id, each in stored.items()}
     after = listed.over(before, {site_id for each in stored.values() for site_id in each.joined})
-    found, review = differences(before, after), listed.review(before, after.values())
+    holidays_before: list[date] = connection.ask("GET", "holidays", into=list[date])
+    holidays = holidays_before if listed.holidays is None else listed.holidays
+    found = differences(before, after) + holiday_differences(holidays_before, holidays)
+    review = listed.review(before, after.values())
     review.doubts += [
         f"{folder} is out of date, and would undo a later change: {each}. Export again, into a new folder."
-        for each in undoing(folder, before, found)
+        for each in undoing(folder, before, holidays_before, found)
     ]
     for warning in review.conclude(insist):
         connection.tell(f"Warning: {warning}")
@@ -106,6 +111,8 @@ def apply(
         while left and time.monotonic() < until_s:
             time.sleep(LOOK_S)
             left = sending.send(left)
+        if holidays != holidays_before:
+            connection.ask("POST", "holidays", holidays)
     except UserError as error:
         how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
         error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
@@ -113,7 +120,8 @@ def apply(
             raise Unavailable(*error.args) from None
         raise
     unchanged = [each for name, each in before.items() if name in sending.waiting]
-    renew_note(folder, unchanged + [each for name, each in after.items() if name not in sending.waiting])
+    changed = [each for name, each in after.items() if name not in sending.waiting]
+    renew_note(folder, unchanged + changed, listed.holidays or ())
     return Applied(found, sending.notes, sending.waiting)
 
 

@@ -3,7 +3,8 @@
 from datetime import date
 from pathlib import Path
 
-from lowmere.core.grid.holidays import date_of, day_of
+from lowmere.core.grid.holidays import MOST_HOLIDAYS, date_of, day_of
+from lowmere.errors import UserError
 from lowmere.runtime.tables import cells
 from lowmere.runtime.tables.writing import write_csv
 
@@ -12,7 +13,10 @@ HOLIDAYS_FILE = "holidays.csv"
 
 def read_holidays(path: Path) -> list[date]:
     """The dates in the column `date`, in order and once each. Raises BadInput for one that is no date."""
-    return sorted({row.text("date", _date) for row in cells.read_rows(path, ("date",))})
+    dates = sorted({row.text("date", _date) for row in cells.read_rows(path, ("date",))})
+    if len(dates) > MOST_HOLIDAYS:
+        raise UserError(f"{path} has {len(dates):,} dates; expected at most {MOST_HOLIDAYS:,}")
+    return dates
 
 
 def holidays_in(folder: Path) -> tuple[int, ...]:

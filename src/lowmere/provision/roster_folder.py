@@ -1,9 +1,10 @@
-"""A folder of feeders.csv, sites.csv and branches.csv: what `export` writes, and `apply` reads."""
+"""A co-op's rosters and holidays, as a folder of CSV files: what `export` writes, and `apply` reads."""
 
 import csv
 import io
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import date
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.roster_diff import figures_of, homes_of, uninstalled_peak_after
 from lowmere.core.grid.site import Branch, Feeder, Site
 from lowmere.errors import UserError
+from lowmere.provision.holidays_file import HOLIDAYS_FILE, read_holidays
 from lowmere.provision.review import (
     KNOWN_BRANCH_COLUMNS,
     KNOWN_FEEDER_COLUMNS,
@@ -28,24 +30,30 @@ FEEDERS_FILE, SITES_FILE = "feeders.csv", "sites.csv"
 T = TypeVar("T", Feeder, Branch, Site)
 
 
-def write_folder(folder: Path, feeders: Sequence[Feeder]) -> None:
-    """Writes the three files, with every column. Raises UserError, and overwrites nothing."""
-    tables: dict[str, tuple[Sequence[str], list[tuple[Feeder, Feeder | Branch | Site]]]] = {
-        BRANCHES_FILE: (KNOWN_BRANCH_COLUMNS, [(f, each) for f in feeders for each in f.branches]),
-        SITES_FILE: (KNOWN_SITE_COLUMNS, [(f, each) for f in feeders for each in f.sites]),
-        FEEDERS_FILE: (KNOWN_FEEDER_COLUMNS, [(f, f) for f in feeders]),  # last, since `apply` needs it
+def write_folder(folder: Path, feeders: Sequence[Feeder], holidays: Iterable[date] = ()) -> None:
+    """Writes the four files, with every column. Raises UserError, and overwrites nothing."""
+    tables: dict[str, Iterable[Sequence[str]]] = {
+        HOLIDAYS_FILE: [["date"], *([day.isoformat()] for day in holidays)],
+        BRANCHES_FILE: _table(KNOWN_BRANCH_COLUMNS, ((f, each) for f in feeders for each in f.branches)),
+        SITES_FILE: _table(KNOWN_SITE_COLUMNS, ((f, each) for f in feeders for each in f.sites)),
+        FEEDERS_FILE: _table(KNOWN_FEEDER_COLUMNS, ((f, f) for f in feeders)),  # last, since `apply` needs it
     }
     with writing(folder):
         if there := [name for name in tables if (folder / name).exists()]:
             raise UserError(f"{folder / there[-1]} is there already; name a new folder")
         folder.mkdir(parents=True, exist_ok=True)
-        for name, (columns, things) in tables.items():
-            rows = (
-                figures_of(_as_written(thing)) | {"feeder_id": feeder.feeder_id} for feeder, thing in things
-            )
-            cells = ([as_cell(row[column]) for column in columns] for row in rows)
-            csv.writer(text := io.StringIO(), lineterminator="\n").writerows([columns, *cells])
+        for name, rows in tables.items():
+            csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
             write_atomically(folder / name, text.getvalue().encode())
+
+
+def _table(
+    columns: Sequence[str], things: Iterable[tuple[Feeder, Feeder | Branch | Site]]
+) -> Iterator[Sequence[str]]:
+    yield columns
+    for feeder, thing in things:
+        row = figures_of(_as_written(thing)) | {"feeder_id": feeder.feeder_id}
+        yield [as_cell(row[column]) for column in columns]
 
 
 def _as_written(thing: Feeder | Branch | Site) -> Feeder | Branch | Site:
@@ -69,6 +77,7 @@ class RosterFolder:
     path: Path
     feeders: tuple[Feeder, ...]
     lacking: Mapping[type, Collection[str]]
+    holidays: list[date] | None  # None if it has no such file
 
     @classmethod
     def read(cls, path: Path) -> "RosterFolder":
@@ -80,7 +89,8 @@ class RosterFolder:
             Site: _lacking(path / SITES_FILE, KNOWN_SITE_COLUMNS),
             Branch: _lacking(branches, KNOWN_BRANCH_COLUMNS) if branches else [],
         }
-        return cls(path, feeders, lacking)
+        holidays = read_holidays(file) if (file := path / HOLIDAYS_FILE).exists() else None
+        return cls(path, feeders, lacking, holidays)
 
     def over(self, stored: Mapping[str, Feeder], joined: Collection[str]) -> dict[str, Feeder]:
         """The rosters by feeder_id, with the stored figure for each column or file that the folder lacks.

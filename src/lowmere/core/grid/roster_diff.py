@@ -1,7 +1,8 @@
 """How two sets of rosters differ, in words, and which of the new figures are likely mistakes."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from datetime import date
 from functools import partial
 from typing import Any, Literal, TypeVar
 
@@ -22,24 +23,23 @@ from lowmere.core.grid.site import UNSTATED_KW, Branch, Feeder, Site
 
 T = TypeVar("T", Feeder, Site)
 Action = Literal["add", "change", "move", "remove"]
-Kind = Literal["feeder", "branch", "farm"]
+Kind = Literal["feeder", "branch", "farm", "holiday"]
 KEPT_BY_THE_CLUSTER = "least_noise_kw", "overruled"  # Fields of a roster that no file states.
 
 
 class Difference(Struct, frozen=True):
-    """One thing that a new roster does to one feeder, branch or farm."""
+    """One thing that a new roster does to one feeder, branch, farm or holiday."""
 
     action: Action
     kind: Kind
     name: str
-    feeder_id: str  # that it is on afterwards; for a removal, that it was on
+    feeder_id: str  # that it is on afterwards; for a removal, that it was on. A holiday has none.
     details: str = ""
     needs_consent: bool = False  # It removes something, or takes a farm from under a limit.
 
     def __str__(self) -> str:
-        place = (
-            "" if self.kind == "feeder" else f" {'to' if self.action == 'move' else 'on'} {self.feeder_id}"
-        )
+        place = f" {'to' if self.action == 'move' else 'on'} {self.feeder_id}"
+        place *= self.kind in ("branch", "farm")
         return f"{self.action} {self.kind} {self.name}{place}{': ' * bool(self.details)}{self.details}"
 
 
@@ -80,10 +80,18 @@ def differences(before: Mapping[str, Feeder], after: Mapping[str, Feeder]) -> li
     return found
 
 
+def holiday_differences(before: Collection[date], after: Collection[date]) -> list[Difference]:
+    """The holidays that are added or removed. They change no price or limit, so none needs consent."""
+    return [
+        Difference("add" if day in after else "remove", "holiday", day.isoformat(), "")
+        for day in sorted(set(before) ^ set(after))
+    ]
+
+
 def summary(found: Iterable[Difference]) -> str:
     """How many there are of each kind, such as `add 2 farms, remove 1 branch`."""
     counts = Counter((each.action, each.kind) for each in found)
-    plurals = {"feeder": "feeders", "branch": "branches", "farm": "farms"}
+    plurals = {"feeder": "feeders", "branch": "branches", "farm": "farms", "holiday": "holidays"}
     return ", ".join(
         f"{action} {count:,} {kind if count == 1 else plurals[kind]}"
         for (action, kind), count in sorted(counts.items())
