@@ -1,12 +1,14 @@
 """`lowmere status`."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from lowmere.alarms import Alarm
 from lowmere.cli.remote import ApiClient
 from lowmere.errors import UserError
 from lowmere.runtime.clock import MAX_SKEW_S, duration_in_words
@@ -15,6 +17,8 @@ if TYPE_CHECKING:
     from lowmere.core.live.status import ConstraintStatus
     from lowmere.replica.monitoring.draw import DrawNow, LiveDraw
     from lowmere.replica.monitoring.health import FeederDetail, FeederHealth, Health
+
+MOST_SHOWN = 10  # feeders, and alarms or notices of one kind
 
 OptionalReplicaToml = Annotated[
     Path | None,
@@ -33,6 +37,7 @@ def status(
     """Say whether rounds are running, and if not, why and what to do.
 
     Alarms begin with `!`, and notices can wait. The list of alarms explains each kind, given in brackets.
+    With over 10 feeders, it sums them up and shows the worst of those in trouble; --json has them all.
     Exits with 0 if all is well, 1 for an alarm or a flow over its cap, and 3 if rounds don't run.
     With --feeder, it also exits with 1 while any of its farms runs other software than the replicas.
     """
@@ -42,7 +47,7 @@ def status(
     needs_attention = bool(health.alarms) or any(each.is_over_cap for each in health.feeders)
     if feeder:
         detail = api.client.feeder_status(feeder)
-        lines = [*_reasons(health), *_detail_lines(detail, health.is_charging_held)]
+        lines = [*_reasons(health, feeder), *_detail_lines(detail, health.is_charging_held)]
         api.show(detail, "\n".join(lines))
         needs_attention |= bool(detail.other_software)
     else:
@@ -69,8 +74,8 @@ def _examine(replica: Path) -> "Health":
 
 def _lines(health: "Health") -> Iterator[str]:
     yield "Rounds are running." if health.running else "Rounds are NOT running."
-    yield from _alarm_lines(health)
-    yield from (f"  notice: {notice.text} [{notice.kind}]" for notice in health.notices)
+    yield from _alarm_lines("!", health.alarms)
+    yield from _alarm_lines("notice:", health.notices)
     for replica in health.replicas:
         workers = "" if replica.workers is None else f" Workers: {replica.workers}."
         software = f" Software: {replica.software}." if replica.software else ""
@@ -81,20 +86,59 @@ def _lines(health: "Health") -> Iterator[str]:
     if (link := health.openadr) and link.synced_s:
         age = duration_in_words(max(health.now_s - link.synced_s, 0))
         yield f"OpenADR: replica {link.replica} heard from {link.url} {age} ago"
-    for feeder in health.feeders:
+    shown = health.feeders
+    if len(shown) > MOST_SHOWN:
+        troubled = _in_trouble(health)
+        shown = tuple(troubled[:MOST_SHOWN])
+        yield from _summary_lines(health.feeders, len(troubled))
+    for feeder in shown:
         yield from _feeder_lines(feeder, health.is_charging_held)
 
 
-def _reasons(health: "Health") -> Iterator[str]:
-    """What in the whole cluster sets the exit code, for a view that is of one feeder."""
+def _in_trouble(health: "Health") -> list["FeederHealth"]:
+    """The feeders that set the exit code: those over a cap, then those stopped, then those with an alarm."""
+    alarmed = {alarm.feeder_id for alarm in health.alarms}
+    found = [
+        each
+        for each in health.feeders
+        if each.is_over_cap or not each.is_running or each.feeder_id in alarmed
+    ]
+    return sorted(found, key=lambda each: (not each.is_over_cap, each.is_running, -each.farms))
+
+
+def _summary_lines(feeders: Sequence["FeederHealth"], troubled: int) -> Iterator[str]:
+    def total(name: str) -> str:
+        return f"{sum(getattr(each, name) for each in feeders):,}"
+
+    yield (
+        f"{len(feeders):,} feeders, {total('is_running')} running rounds, {total('is_over_cap')} over a cap; "
+        f"{total('farms')} farms, {total('late')} late, {total('silent')} silent, "
+        f"{total('in_fallback')} in fallback"
+    )
+    which = f", of which the worst {MOST_SHOWN} follow" * (troubled > MOST_SHOWN)
+    yield f"feeders in trouble: {troubled or 'none'}{which}. --feeder shows any one, and --json all"
+
+
+def _reasons(health: "Health", feeder_id: str) -> Iterator[str]:
+    """What in the whole cluster sets the exit code, for a view that is of one feeder. Its own come first."""
     if not health.running:
         yield "Rounds are NOT running."
-    yield from _alarm_lines(health)
-    yield from (f"  ! {each.feeder_id} is over a cap" for each in health.feeders if each.is_over_cap)
+    yield from _alarm_lines("!", sorted(health.alarms, key=lambda alarm: alarm.feeder_id != feeder_id))
+    over = sorted((each.feeder_id for each in health.feeders if each.is_over_cap), key=feeder_id.__ne__)
+    yield from (f"  ! {name} is over a cap" for name in over[:MOST_SHOWN])
+    if len(over) > MOST_SHOWN:
+        yield f"  ! and so are {len(over) - MOST_SHOWN:,} more"
 
 
-def _alarm_lines(health: "Health") -> Iterator[str]:
-    return (f"  ! {alarm.text} [{alarm.kind}]" for alarm in health.alarms)
+def _alarm_lines(mark: str, alarms: Sequence[Alarm]) -> Iterator[str]:
+    """A line for each of the first few of a kind, and one for the rest of that kind."""
+    totals, seen = Counter(alarm.kind for alarm in alarms), Counter[str]()
+    for alarm in alarms:
+        seen[alarm.kind] += 1
+        if seen[alarm.kind] <= MOST_SHOWN:
+            yield f"  {mark} {alarm.text} [{alarm.kind}]"
+        elif seen[alarm.kind] == MOST_SHOWN + 1:
+            yield f"  {mark} and {totals[alarm.kind] - MOST_SHOWN:,} more of this kind [{alarm.kind}]"
 
 
 def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[str]:
