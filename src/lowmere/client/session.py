@@ -23,6 +23,10 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 
+NO_OWNER = (  # A relay knows no rosters, so it can't tell which.
+    "finds no server for this feeder: replicas are down, or the feeder was removed. "
+    "If the farm was moved to another, it needs a new token"
+)
 RENEWAL_S = 30.0
 MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
@@ -280,7 +284,7 @@ class Session:
                 case messages.OwnerChanged():
                     await self._greet(connection, deadline)
                 case messages.TryAnother():
-                    self.trouble = f"{address} can reach no owner of our feeder"
+                    self.trouble = f"{address} {NO_OWNER}"
                     self._next = [other for other in self._next if other != address]
                     return
                 case messages.Rejected() if not self.owner:
