@@ -4,15 +4,17 @@ import os
 import sys
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from lowmere.cli import meter_options
-from lowmere.cli.inputs import Insist, Timezone
+from lowmere.cli.meter_options import with_meter_options
 from lowmere.cli.remote import Json, show
 from lowmere.core.grid.plausibility import LIKELY_PEAK
 from lowmere.errors import UserError
+
+if TYPE_CHECKING:
+    from lowmere.farm.meter_files.rows import ImportOptions
 
 farm = typer.Typer(
     name="farm", help="On a farm's computer: run its controller, and see what it does.", no_args_is_help=True
@@ -254,19 +256,11 @@ def rotate(
 
 
 @farm.command("import")
+@with_meter_options
 def import_history(
     config: FarmToml,
     csv: Annotated[Path, typer.Argument(help="The meter's history: CSV with named columns, or NEM12.")],
-    time_column: meter_options.TimeColumns = None,
-    demand_column: meter_options.DemandColumns = None,
-    import_column: meter_options.ImportColumns = None,
-    solar_column: meter_options.SolarColumns = None,
-    export_column: meter_options.ExportColumns = None,
-    header_row: meter_options.HeaderRow = None,
-    unit: meter_options.Unit = None,
-    timezone: Timezone = None,
-    time_format: meter_options.TimeFormat = None,
-    stamp: meter_options.Stamp = None,
+    options: "ImportOptions",
     peak_kw: Annotated[
         float | None,
         typer.Option(
@@ -274,7 +268,6 @@ def import_history(
         ),
     ] = None,
     replace: Annotated[bool, typer.Option("--replace", help="Overwrite an earlier import.")] = False,
-    insist: Insist = False,
     json: Json = False,
 ) -> None:
     """Load a meter's history, all or nothing. Measured readings stay. A running controller picks it up."""
@@ -284,16 +277,11 @@ def import_history(
     from lowmere.farm.config import read_farm_config
     from lowmere.farm.database import FarmDatabase
     from lowmere.farm.meter_files.means import read_meter_file
-    from lowmere.farm.meter_files.rows import ImportOptions
     from lowmere.runtime.clock import INTERVAL_S
 
     settings = read_farm_config(config)
     database, site = FarmDatabase(Path(settings.data_dir)), settings.site
     peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
-    given = time_column, demand_column, import_column, solar_column, export_column
-    times, demands, imports, solars, exports = (tuple(each or ()) for each in given)
-    how = header_row, unit, timezone, time_format, stamp and stamp == "end", insist
-    options = ImportOptions(times, demands, imports, solars, exports, *how)
     found, now = read_meter_file(csv, options, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")

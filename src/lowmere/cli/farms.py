@@ -7,26 +7,65 @@ import typer
 
 from lowmere.cli.inputs import Insist
 from lowmere.cli.remote import ApiClient, as_json
+from lowmere.cli.shared_options import with_options
 from lowmere.core.grid.site import MAIN_TARIFF
 from lowmere.errors import UserError
+from lowmere.operator.farms import NO_BATTERY
 
 farms = typer.Typer(name="farms", help="Add, change, invite and revoke farms.", no_args_is_help=True)
 
 SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
 SHARE = typer.Option(help="Its fixed part of the feeder's cap, which it keeps to in fallback.")
-CAPACITY = typer.Option(help="The battery's capacity.")
-POWER = typer.Option(help="The battery's highest power, charging or discharging.")
-EFFICIENCY = typer.Option(help="The battery's efficiency in one direction, from 0 to 1.")
-WEAR = typer.Option(help="The cost of each kWh discharged.")
 IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
-EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
-BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
-CURTAILS = typer.Option("--curtails/--cannot-curtail", help="Whether an export cap can limit its solar.")
-TIMEOUT = typer.Option(help="How long the battery runs on with no command, if that is over 5 s. At most 60.")
-TARIFF = typer.Option(help="The tariff that it pays: see `lowmere tariff list`.")
-INSTALLED = typer.Option(
-    "--installed/--not-installed", help="Whether it has a controller. Joining marks it as installed."
-)
+
+
+def _option(help: str, default: object, *names: str) -> object:
+    return typer.Option(*names, help=f"{help} A new farm's default is {default}.")
+
+
+def _figures(
+    export_kw: Annotated[
+        float | None, _option("The most that its grid connection may give.", "--import-kw")
+    ] = None,
+    battery_kwh: Annotated[
+        float | None, _option("The battery's capacity.", NO_BATTERY["battery_kwh"])
+    ] = None,
+    battery_kw: Annotated[
+        float | None,
+        _option("The battery's highest power, charging or discharging.", NO_BATTERY["battery_kw"]),
+    ] = None,
+    efficiency: Annotated[
+        float | None,
+        _option("The battery's efficiency in one direction, from 0 to 1.", NO_BATTERY["efficiency"]),
+    ] = None,
+    wear_per_kwh: Annotated[
+        float | None, _option("The cost of each kWh discharged.", NO_BATTERY["wear_per_kwh"])
+    ] = None,
+    backup_kwh: Annotated[
+        float | None, _option("Kept for a power cut: the battery never discharges below this.", 0)
+    ] = None,
+    installed: Annotated[
+        bool | None,
+        _option(
+            "Whether it has a controller. Joining marks it as installed.",
+            "--installed",
+            "--installed/--not-installed",
+        ),
+    ] = None,
+    tariff_id: Annotated[
+        str | None, _option("The tariff that it pays: see `lowmere tariff list`.", MAIN_TARIFF)
+    ] = None,
+    curtails: Annotated[
+        bool | None,
+        _option("Whether an export cap can limit its solar.", "--curtails", "--curtails/--cannot-curtail"),
+    ] = None,
+    timeout_s: Annotated[
+        float | None,
+        typer.Option(help="How long the battery runs on with no command, if that is over 5 s. At most 60."),
+    ] = None,
+) -> dict[str, Any]:
+    """The figures that `add` and `change` both may leave out, by name."""
+    return locals()
 
 
 @farms.command("list")
@@ -37,83 +76,35 @@ def list_farms(api: ApiClient, feeder: Annotated[str, typer.Option(help="Only th
 
 
 @farms.command()
+@with_options("figures", _figures)
 def add(
     api: ApiClient,
     site_id: SiteId,
     feeder: Annotated[str, typer.Option(help="The feeder that it draws from.")],
     share_kw: Annotated[float, SHARE],
     import_kw: Annotated[float, IMPORT],
-    export_kw: Annotated[float | None, EXPORT] = None,
-    battery_kwh: Annotated[float, CAPACITY] = 0,
-    battery_kw: Annotated[float, POWER] = 0,
-    efficiency: Annotated[float, EFFICIENCY] = 0.95,
-    wear_per_kwh: Annotated[float, WEAR] = 0,
-    backup_kwh: Annotated[float, BACKUP] = 0,
-    installed: Annotated[bool, INSTALLED] = True,
-    tariff_id: Annotated[str, TARIFF] = MAIN_TARIFF,
+    figures: dict[str, Any],
     branch: Annotated[str, typer.Option(help="The branch of the feeder that it is on, if any.")] = "",
-    curtails: Annotated[bool, CURTAILS] = True,
-    timeout_s: Annotated[float | None, TIMEOUT] = None,
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
-    done = api.client.farms.add(
-        site_id,
-        feeder,
-        branch=branch,
-        share_kw=share_kw,
-        import_kw=import_kw,
-        export_kw=export_kw,
-        battery_kwh=battery_kwh,
-        battery_kw=battery_kw,
-        efficiency=efficiency,
-        wear_per_kwh=wear_per_kwh,
-        backup_kwh=backup_kwh,
-        installed=installed,
-        tariff_id=tariff_id,
-        curtails=curtails,
-        timeout_s=timeout_s,
-        insist=insist,
-    )
-    api.say(done)
+    figures |= {"share_kw": share_kw, "import_kw": import_kw}
+    api.say(api.client.farms.add(site_id, feeder, branch=branch, insist=insist, **figures))
 
 
 @farms.command()
+@with_options("figures", _figures)
 def change(
     api: ApiClient,
     site_id: SiteId,
+    figures: dict[str, Any],
     share_kw: Annotated[float | None, SHARE] = None,
     import_kw: Annotated[float | None, IMPORT] = None,
-    export_kw: Annotated[float | None, EXPORT] = None,
-    battery_kwh: Annotated[float | None, CAPACITY] = None,
-    battery_kw: Annotated[float | None, POWER] = None,
-    efficiency: Annotated[float | None, EFFICIENCY] = None,
-    wear_per_kwh: Annotated[float | None, WEAR] = None,
-    backup_kwh: Annotated[float | None, BACKUP] = None,
-    installed: Annotated[bool | None, INSTALLED] = None,
-    tariff_id: Annotated[str | None, TARIFF] = None,
-    curtails: Annotated[bool | None, CURTAILS] = None,
-    timeout_s: Annotated[float | None, TIMEOUT] = None,
     insist: Insist = False,
 ) -> None:
     """Change a farm's share, battery, connection, backup or tariff. A running farm hears of it by itself."""
-    done = api.client.farms.change(
-        site_id,
-        share_kw=share_kw,
-        import_kw=import_kw,
-        export_kw=export_kw,
-        battery_kwh=battery_kwh,
-        battery_kw=battery_kw,
-        efficiency=efficiency,
-        wear_per_kwh=wear_per_kwh,
-        backup_kwh=backup_kwh,
-        installed=installed,
-        tariff_id=tariff_id,
-        curtails=curtails,
-        timeout_s=timeout_s,
-        insist=insist,
-    )
-    api.say(done)
+    figures |= {"share_kw": share_kw, "import_kw": import_kw}
+    api.say(api.client.farms.change(site_id, insist=insist, **figures))
 
 
 @farms.command()

@@ -3,14 +3,16 @@
 import json
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 from typer.core import TyperGroup
 
-from lowmere.cli import meter_options
-from lowmere.cli.inputs import Insist, Timezone
+from lowmere.cli.meter_options import with_meter_options
 from lowmere.cli.progress import shown_progress
+
+if TYPE_CHECKING:
+    from lowmere.farm.meter_files.rows import ImportOptions
 
 LONG_DAYS = 60  # beyond which a study takes long enough to mention
 
@@ -81,12 +83,14 @@ def generate(
 
 
 @fleet.command("import")
+@with_meter_options
 def import_files(
     source: Annotated[
         Path,
         typer.Argument(help="A folder with feeders.csv, sites.csv, a tariff, and each farm's meter file."),
     ],
     out: Annotated[Path, typer.Option(help="The fleet folder to write. It must be new or empty.")],
+    options: "ImportOptions",
     start: Annotated[
         datetime | None,
         typer.Option(
@@ -96,34 +100,18 @@ def import_files(
     days: Annotated[
         int | None, typer.Option(min=8, help="Days to use. The first 7 are history.", show_default="all")
     ] = None,
-    timezone: Timezone = None,
-    time_column: meter_options.TimeColumns = None,
-    demand_column: meter_options.DemandColumns = None,
-    import_column: meter_options.ImportColumns = None,
-    solar_column: meter_options.SolarColumns = None,
-    export_column: meter_options.ExportColumns = None,
-    header_row: meter_options.HeaderRow = None,
-    unit: meter_options.Unit = None,
-    time_format: meter_options.TimeFormat = None,
-    stamp: meter_options.Stamp = None,
     peak_kw: Annotated[
         float | None, typer.Option(min=0, help="Refuse a row above this, as `lowmere farm import` does.")
     ] = None,
-    insist: Insist = False,
 ) -> None:
     """Make a fleet from farms' own meter files, and suggest shares, for a trial on this machine alone.
 
     An option for reading the files applies to each file that it fits.
     """
-    from lowmere.farm.meter_files.rows import ImportOptions
     from lowmere.lab.fleet.importer import TrialOptions, import_fleet
 
-    given = time_column, demand_column, import_column, solar_column, export_column
-    times, demands, imports, solars, exports = (tuple(each or ()) for each in given)
-    how = header_row, unit, timezone, time_format, stamp and stamp == "end", insist
-    files = ImportOptions(times, demands, imports, solars, exports, *how)
     with shown_progress("Meter file") as show:
-        made = import_fleet(source, out, TrialOptions(start and start.date(), days, peak_kw, files), show)
+        made = import_fleet(source, out, TrialOptions(start and start.date(), days, peak_kw, options), show)
     for warning in made.warnings:
         typer.echo(f"Warning: {warning}", err=True)
     for line in made.summary:

@@ -1,8 +1,6 @@
 """What the commands that ask the operator's API share: their options, and how they print."""
 
-import functools
 import inspect
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,6 +8,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from lowmere.cli.shared_options import Command, with_options
 from lowmere.operator import Client
 
 OperatorToml = Annotated[
@@ -40,19 +39,14 @@ class ApiClient:
         self.show({"message": message}, message)
 
 
-def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
-    """The command with the options --config and --json in place of its first parameter, if that is `api`."""
-    if "api" not in (own := inspect.signature(command).parameters):
-        return command
+def _api_client(config: OperatorToml = ApiClient.config, json: Json = False) -> ApiClient:
+    return ApiClient(config, json)
 
-    def run(*, config: OperatorToml = ApiClient.config, json: Json = False, **given: Any) -> None:
-        command(ApiClient(config, json), **given)
 
-    parameters = [*list(own.values())[1:], *list(inspect.signature(run).parameters.values())[:2]]
-    functools.update_wrapper(run, command)
-    vars(run)["__signature__"] = inspect.Signature(parameters)
-    run.__annotations__ = {each.name: each.annotation for each in parameters}
-    return run
+def with_api_options(command: Command) -> Command:
+    """The command with the options --config and --json in place of its parameter `api`, if it has one."""
+    takes_api = "api" in inspect.signature(command).parameters
+    return with_options("api", _api_client)(command) if takes_api else command
 
 
 def show(result: Any, json: bool, text: str) -> None:
