@@ -49,7 +49,7 @@ did not change. What unproved hours cost the plan of a real sunny farm was not m
 The rules were written against draw 0 of `test_changed_figures.py`. On draw 6, run afterwards, 365 of its 368 cases pass, and so do all with a changed figure. Three sound runs
 leave an interval unproved, where that test wants all three filed.
 
-**What no farm can see.** DESIGN.md's fault model has "one farm whose meter is wrong", and promises the cap under it. It does not promise what that farm's own battery does. Two cases
+**What no farm can see.** The fault model has "one farm whose meter is wrong", and promises the cap under it. It does not promise what that farm's own battery does. Two cases
 need that, and so leave the limits page, where they stood under L2:
 
 - *A meter that reverses while a discharge holds it at 0, after which the load falls by x.* Every figure is the same as for a sound meter whose load rises by x, until the battery has

@@ -4,8 +4,8 @@ Date: 2027-01-10. Area: store. Test: `tests/store/test_sockets.py`.
 
 **Problem.** Two faults of etcd 3.5.30, which is the newest that Debian's suites served. conda-forge's newest was 3.4.16.
 
-- Its client port keeps any number of connections that never show a certificate (N62).
-- It does not close a link that has gone silent, so after healing it waits for TCP's next resend (M1). Its changelog says that 3.5.37 cures this. That release could not be fetched, and is untried.
+- Its client port keeps any number of connections that never show a certificate.
+- It does not close a link that has gone silent, so after healing it waits for TCP's next resend. Its changelog says that 3.5.37 cures this. That release could not be fetched, and is untried.
 
 | option | why not |
 |---|---|

@@ -46,4 +46,4 @@ recovered at most 5%. The clearest clue is when a peak moves: in 6% of hours the
 | that, and it then misses eight rounds | 4,163 | 3,693 |
 
 A large load of an hour or two is now reserved for, and has its `load_jumped` notice, for a day: the replicas must not learn that it has ended. Weights go by a score that is up to a day old.
-The scorecard's fleets and 900 farms were not measured.
+The results page's fleets and 900 farms were not measured.

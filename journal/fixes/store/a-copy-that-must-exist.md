@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Area: store. Test: `tests/store/test_catching_up.py`.
 
-**Problem.** Both were found by an independent check of the known issues and of the units (U7, M8).
+**Problem.** Both were found by an independent check of the known issues and of the units.
 
 - A lone replica on loopback took a missing file for a new place, unless its disk or the state folder had a mark. An image of the whole machine from before the first start has neither. With the share not mounted, it founded the co-op again and forgot confirmed changes.
 - Several replicas logged a copy that they could not read, and went on. The unit did not wait for NFS or SMB, so after a common boot on old disks all could skip the comparison.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Area: store. Test: `tests/store/test_watch.py`.
 
-All three were found by independent checks (N44, M10, Z5).
+All three were found by independent checks.
 
 **The watch.** A member that catches up from a snapshot cancels its watches, but leaves their streams open. The client never parsed what it read, so signers and outside copies fell back to looking every 5 to 10 s. It now parses whole lines, and ends at a cancellation or an error. Searching each packet for the word was turned down, since a reply can be split between packets. The test on three real members fails without the change.
 

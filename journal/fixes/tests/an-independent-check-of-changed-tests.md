@@ -70,5 +70,5 @@ It now judges the parts of `status` one by one, as the outside check always has.
 
 The outside check's copy for relays has that last difference too. It exempts two masked messages from the 400 bytes, and bounds them separately. All else in it is added.
 
-The quick scorer that was used for tuning is not exactly the scorecard. It keeps the tolls of the first run on each fleet, ignores branches and further feeders in the optimum,
+The quick scorer that was used for tuning is not exactly the scorer of the results page. It keeps the tolls of the first run on each fleet, ignores branches and further feeders in the optimum,
 prints no export breaches, and scores a run with faults. On the one run that I compared, 30 sites with meters, both gave 0.8960. Two of its cached fleets were the same as fresh ones.
