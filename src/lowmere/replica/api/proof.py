@@ -59,7 +59,7 @@ async def get_proof(
         else {}
     )
     if not draws:
-        raise NotFound(f"no draw of a feeder {feeder_id} is recorded for {month}")
+        raise NotFound(f"no whole quarter-hour of a feeder {feeder_id} is recorded for {month}")
     feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)
     # A majority must sign the same table, and the last release's lacks the last column.
     columns = COLUMNS if await is_upgraded(call.client) else COLUMNS[:-1]
