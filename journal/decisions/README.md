@@ -44,6 +44,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Signers announce their votes first, and none votes twice](signers-announce-first.md)
 - 2027-01-10: [Sizing batteries by real studies of sample weeks](sizing-batteries.md)
 - 2027-01-10: [An export remembers what it saw, and other faults from running a large co-op](stale-exports-and-other-faults-of-a-large-co-op.md)
+- 2027-01-10: [Status shows the feeders in trouble, and counts the rest](status-of-many-feeders.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
 - 2027-01-10: [What shortened a round after its deadline, and what is left](the-rounds-turnaround.md)
