@@ -101,6 +101,11 @@ def new_states(count: int) -> Any:
     return states
 
 
+def copy_of(state: Any) -> Any:
+    """A copy of one record. numpy's own goes field by field, and takes twenty times as long."""
+    return np.frombuffer(bytearray(state.tobytes()), STATE)[0]
+
+
 def interval_means(state: Any) -> list[IntervalMean]:
     """The means that the last sample changed. The last is the interval in progress."""
     rows = (state[name].tolist() for name in ("ended", "mean"))

@@ -106,7 +106,9 @@ class RoundInputs(msgspec.Struct, frozen=True):
 
     def export_limit_at(self, start: float, end: float) -> float:
         """The lowest export cap between these times, in intervals; infinity if there is none."""
-        return min(self.export_limit_kw, lowest_during(self.export_caps or (), start, end))
+        if not self.export_caps:
+            return self.export_limit_kw
+        return min(self.export_limit_kw, lowest_during(self.export_caps, start, end))
 
     def caps_by_step_kw(self, direction: Direction, branch_id: str, usual_kw: float) -> dict[int, float]:
         """The next hours' caps by 5-minute step. Empty if none changes within an interval."""

@@ -86,7 +86,8 @@ class LimitSelector:
 
     def active_limits(self, moment: Clocks) -> ActiveLimits:
         """What it must obey. Its last award holds while it waits for the next outcome."""
-        under = self._trust.replicas.charge_from_s, self.is_charging_held, self._trust.listed.tariff_id
+        is_held = self.is_charging_held
+        under = self._trust.replicas.charge_from_s, is_held, self._trust.listed.tariff_id
         if under != self._prices_under:  # The usual prices may be a thief's (P7), or another tariff's.
             self._usual_prices, self._prices_under = UsualPrices(), under
         if outlook := self.outlook:
@@ -97,16 +98,14 @@ class LimitSelector:
             )
         outcome = self._trust.outcome
         assert outcome
-        limit, has_missed_round = self._binding(moment)[0], moment.now_s >= outcome.missed_s
-        policy = self._trust.policy
-        if self.is_charging_held:
+        (limit, is_cut), now = self._binding(moment), int(moment.now_s // INTERVAL_S)
+        policy, has_missed_round = self._trust.policy, moment.now_s >= outcome.missed_s
+        if is_held:
             policy = replace(STARTING_POLICY, allowance=policy.allowance)
-        if self.is_charging_held or not self._trust.limit:
+        if is_held or not self._trust.limit:
             limit = limit.closed()
-        fallback = self.in_fallback(moment) or self.is_under_unchecked_cut(moment)
-        has_prices = prices(
-            outlook, int(moment.now_s // INTERVAL_S), 1
-        )  # The usual ones must not prolong them.
+        fallback = self.in_fallback(moment) or bool(is_cut[now % DAY])
+        has_prices = prices(outlook, now, 1)  # The usual ones must not prolong them.
         if outlook and has_prices and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
         if (

@@ -17,7 +17,7 @@ from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.health import Condition, Finding, Health, Scale
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
-from lowmere.core.control.tracking import highest_load_kw, interval_means, new_states
+from lowmere.core.control.tracking import DEMAND, SOLAR, copy_of, highest_load_kw, new_states
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw, time_of_step
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
@@ -274,13 +274,13 @@ class BatteryController:
         state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
         ratings = SiteRatings.of(self._trust.sized_site)
         given = tuple(map(float, moment)), tuple(map(float, sample[:4])), ratings
-        trial = state.copy()  # The plan needs the interval's means with this sample in them.
+        trial = copy_of(state)  # The plan needs the interval's means with this sample in them.
         # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL) <= HUGE_IMPORT:
-            mean = interval_means(trial)[-1].mean
+            demand_kw, solar_kw = trial["mean"][DEMAND : SOLAR + 1].tolist()
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
-            demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
-            self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh))
+            demand_kw = demand_kw if demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
+            self.observe(interval, SiteReading(demand_kw, solar_kw, sample.stored_kwh))
             inputs = self.plan(moment, interval)
             if sample.solar_kw > AT_LIMIT * state["solar_limit_kw"]:
                 self._curtailed_in = interval

@@ -43,8 +43,9 @@ def export_share(
         return None
     heard_kw = heard.export_limit_at(*during) if heard else math.inf
     share = _part_of_the_feeders(trust, heard, heard_kw, can_curtail, interval)
-    own_kw = lowest_during(heard.site_spans(site.site_id, "export") if heard else (), *during)
-    if own_kw == math.inf:
+    if not (heard and heard.site_limits):
+        return share
+    if (own_kw := lowest_during(heard.site_spans(site.site_id, "export"), *during)) == math.inf:
         return share
     most_kw = SHARED * float(own_kw)
     return ExportShare(*(min(kw, most_kw) for kw in share or (most_kw, 0.0, most_kw)))
