@@ -35,6 +35,9 @@ class Patience(NamedTuple):
 class Coop:
     """A workload writes feeders.csv and sites.csv in `folder`, and says what to `keep` of each answer."""
 
+    first_program = LOWMERE  # that founds it
+    more_config = ""  # for each replica
+
     def __init__(
         self, folder: Path, round_s: int, patience: Patience, stack: contextlib.AsyncExitStack
     ) -> None:
@@ -63,7 +66,7 @@ class Coop:
         self.replicas = {name: self.new_replica(name) for name in "abcde"[:replicas]}
         places = [f"--replica={_place(replica)}" for replica in self.replicas.values()]
         settings = "--operator", ENGINEER, "--round-s", self.round_s, "--workers", workers
-        await self.must("init", self.office, *settings, *places)
+        await self.must("init", self.office, *settings, *places, program=self.first_program)
         self._operator = tomllib.loads((self.office / "operator.toml").read_text())
         self.tokens[ENGINEER] = self._operator["token"]
         self._api = Api(self.office / "replicas.crt", self._patience.request)
@@ -87,11 +90,14 @@ class Coop:
 
     def _install(self, replica: Machine) -> None:
         shutil.copytree(self.office / "replicas" / replica.name, replica.folder)
+        replica.config.write_text(replica.config.read_text() + self.more_config)
         self._api.meet(replica)
         self._stack.callback(replica.kill)
         replica.start()
 
-    async def command(self, *words: object, who: str = ENGINEER, op: str = "", **fields: Any) -> Event:
+    async def command(
+        self, *words: object, who: str = ENGINEER, op: str = "", program: Path = LOWMERE, **fields: Any
+    ) -> Event:
         """Recorded as a call, with the status that its exit code stands for."""
         config, start = self.office / "operator.toml", time.time()
         if who != ENGINEER:
@@ -100,7 +106,7 @@ class Coop:
             config = config.with_stem(who)
             config.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in own.items()))
         process = await asyncio.create_subprocess_exec(
-            *map(str, ["timeout", 300, LOWMERE, *words]),
+            *map(str, ["timeout", 300, program, *words]),
             cwd=self.folder,
             env=os.environ | {"LOWMERE_OPERATOR": str(config)},
             stdout=asyncio.subprocess.PIPE,

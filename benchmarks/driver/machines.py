@@ -90,6 +90,23 @@ class Machine(ReplicaProcess):
         finally:
             send(signal.SIGCONT, stopped)
 
+    @contextlib.contextmanager
+    def slow_disk(self, delay_s: float) -> Iterator[None]:
+        """Each sync by the processes that it has now takes so much longer."""
+        calls, traced = "fsync,fdatasync", (f"--attach={each.pid}" for each in self.processes())
+        delay = f"--inject={calls}:delay_enter={round(1e6 * delay_s)}"
+        tracer = subprocess.Popen(["strace", "-fqqo", "/dev/null", f"--trace={calls}", delay, *traced])
+        try:
+            yield
+            assert tracer.poll() is None, "strace could not slow the disk"
+        finally:
+            tracer.terminate()
+            tracer.wait()
+
+    def install(self, old: Path, new: Path) -> None:
+        """From its next start, run the programs of another checkout."""
+        self._arguments = tuple(str(each).replace(f"{old}/", f"{new}/") for each in self._arguments)
+
     async def power_off(self) -> None:
         """Kill all its processes at once. Clients go on while they end."""
         if group := self.group:

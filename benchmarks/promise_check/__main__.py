@@ -1,7 +1,8 @@
 """Run a co-op while its nodes fail under load, and hold the record to each promise in docs/promises.md.
 
-Every replica and farm is a process with a network of its own. It needs Linux, root, iproute2, three cores
-and 6 GB. It exits with 1 if a promise was broken, and with 2 if the run could not be made.
+Every replica and farm is a process with a network of its own. It needs Linux, root, iproute2, iptables,
+strace, three cores and 6 GB. It exits with 1 if a promise was broken, and with 2 if the run could not
+be made.
 """
 
 import argparse
@@ -14,8 +15,10 @@ from pathlib import Path
 
 from benchmarks.arguments import parser_for
 from benchmarks.driver.network import become_the_router
+from benchmarks.promise_check.coop import LAYOUTS
 from benchmarks.promise_check.faults import EPISODES
 from benchmarks.promise_check.field import FIELD_FAULTS
+from benchmarks.promise_check.links import LINK_FAULTS
 from benchmarks.promise_check.run import Run
 from lowmere.farm.compiling import fill_cache
 from lowmere.runtime.files import raise_open_file_limit
@@ -33,13 +36,16 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=0, help="of the faults and the clients' choices, but not their timing")
     add("--replicas", type=int, choices=(3, 5), default=3, help="at the start")
     add("--workers", type=int, choices=(1, 2, 3), default=1, help="on each replica, with as many relays")
-    layouts = "the live sum steers; two meters do; or the live sum, with a branch and an export cap"
-    add("--layout", choices=("sum", "meters", "branches"), default="sum", help=layouts)
+    layouts = "with no meter, one or two; with a branch and an export cap; or with nested and small branches"
+    add("--layout", choices=LAYOUTS, default="sum", help=layouts)
     add("--minutes", type=float, help="of faults; otherwise each kind comes once, in about 40 minutes")
     add("--faults", nargs="+", choices=EPISODES, metavar="KIND", help=f"some of: {', '.join(EPISODES)}")
     add("--farm-faults", nargs="+", choices=FIELD_FAULTS, metavar="KIND", help=", ".join(FIELD_FAULTS))
-    endings = "then restore a backup, recover from a minority, or rebuild with no disk left"
-    add("--ending", choices=("restore", "recover", "rebuild"), help=endings)
+    add("--link-faults", nargs="+", choices=LINK_FAULTS, metavar="KIND", help=", ".join(LINK_FAULTS))
+    endings = "then restore a backup, recover from a minority, rebuild with no disk left, or revoke a replica"
+    add("--ending", choices=("restore", "recover", "rebuild", "theft"), help=endings)
+    earlier = "a built checkout of an earlier release, on which the co-op begins"
+    add("--upgrade-from", type=lambda text: Path(text).resolve(), metavar="FOLDER", help=earlier)
     add(
         "--stop-when-ready", action="store_true", help="after each fault, stop a replica once that is allowed"
     )

@@ -6,9 +6,11 @@ that says so.
 """
 
 import asyncio
+import csv
 import itertools
 import json
 import random
+import shutil
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
@@ -16,8 +18,7 @@ from zoneinfo import ZoneInfo
 
 from benchmarks.driver.coop import ENGINEER
 from benchmarks.promise_check.coop import PATIENCE_S, SOUTH, SOUTH_KW, Coop
-from benchmarks.promise_check.reads import SHORT_READS, of_why
-from benchmarks.promise_check.site import devices_in
+from benchmarks.promise_check.reads import SHORT_READS, is_on_all_import, of_why
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import time_at
 from tests.operations_check.record import Event
@@ -31,15 +32,22 @@ Turn = Callable[[str, random.Random], Awaitable[Any]]
 async def repeat(turn: Turn, who: str, rng: random.Random, rest_s: float, stop: asyncio.Event) -> None:
     while not stop.is_set():
         await turn(who, rng)
-        resting = asyncio.create_task(stop.wait())
-        await asyncio.wait([resting], timeout=rest_s * rng.uniform(0.5, 1.5))
-        resting.cancel()
+        await _rest(rest_s * rng.uniform(0.5, 1.5), stop)
+
+
+async def _rest(for_s: float, stop: asyncio.Event) -> None:
+    resting = asyncio.create_task(stop.wait())
+    await asyncio.wait([resting], timeout=for_s)
+    resting.cancel()
 
 
 class Clients:
     def __init__(self, coop: Coop) -> None:
         self._coop, self._editions, self._removed = coop, itertools.count(1), list[str]()
-        self.are_meters_silent = False
+        self.calm = asyncio.Event()  # set once the faults have ended
+
+    async def rest(self, for_s: float) -> None:
+        await _rest(for_s, self.calm)
 
     def writers(self) -> list[tuple[Turn, float]]:
         """Each with its mean rest between turns, in seconds."""
@@ -47,6 +55,7 @@ class Clients:
         racing = [(self.log_in_and_out, 1), (self.cap_south, 1), (self.enrol_on_paper, 1)]
         frequent = [(self.change_share, 2), (self.change_settings, 3), (self.load_tariff, 6), (self.type, 2)]
         rare = [(self.add_meter, 15), (self.make_mistakes, 15), (self.spoil_a_backup, 20), (self.linger, 15)]
+        rare += [(self.replace_a_roster, 2), (self.export_and_apply, 20)]
         return [*2 * racing, *frequent, *rare, (self.give_order, 8 * round_s), (self.cap_north, 10 * round_s)]
 
     async def prepare(self) -> None:
@@ -72,14 +81,13 @@ class Clients:
         rows = [prices | {"time": at, "tariff_id": ENDING} for at in times]
         await coop.insist(ENGINEER, "POST tariff", rows, audit=f"tariff .*{ENDING}")
 
-    def _unique(self, near: float, step: float = 1e-3) -> float:
+    def unique(self, near: float, step: float = 1e-3) -> float:
         return float(f"{near + next(self._coop.numbers) % 9000 * step:g}")
 
     async def try_login(self, who: str, stem: str, role: str) -> str | None:
         name = f"{stem}-{next(self._coop.numbers)}"
-        call = await self._coop.call(
-            who, "POST operators", {"name": name, "role": role}, **_login(name, role)
-        )
+        body = {"name": name, "role": role} | ({"feeders": ["south"]} if role == "network" else {})
+        call = await self._coop.call(who, "POST operators", body, **_login(name, role))
         if call.status != 200:
             return None
         self._coop.tokens[name] = call.answer["token"]
@@ -117,9 +125,10 @@ class Clients:
 
     async def post_reading(self, meter: str, rng: random.Random) -> None:
         coop = self._coop
-        for via in [] if self.are_meters_silent else rng.sample(list(coop.replicas.values()), 3):
-            kw = sum(devices_in(farm.folder).draw_kw(time.time()) for farm in coop.farms.values())
-            body = {"kw": kw * rng.gauss(1, 0.002), "time": time.time()}
+        for via in rng.sample(list(coop.replicas.values()), len(coop.replicas))[:3]:
+            if (kw := coop.reading_kw(meter)) is None:
+                return
+            body = {"kw": kw, "time": time.time()}
             call = await coop.call(
                 meter, f"POST feeders/north/meters/{meter}/readings", body, via, reading_kw=body["kw"]
             )
@@ -158,18 +167,18 @@ class Clients:
         return await self._coop.call(who, f"POST feeders/{feeder}/caps", {"cap_kw": kw}, **fields)
 
     async def cancel_caps(self, who: str, feeder: str) -> None:
-        for cap in await self._coop.look(part := f"caps {feeder}"):
+        for cap in filter(is_on_all_import, await self._coop.look(part := f"caps {feeder}")):
             kw = f"{cap['cap_kw']:g}"
             fields = {"audit": f"cap_cancelled {feeder} {kw} ", "sets": {part: {kw: None}}}
             await self._coop.insist(who, f"DELETE feeders/{feeder}/caps/{cap['id']}", **fields)
 
     async def cap_south(self, who: str, rng: random.Random) -> None:
-        await self.add_cap(who, "south", self._unique(200))
+        await self.add_cap(who, "south", self.unique(200))
         await asyncio.sleep(rng.uniform(0, 2))
         await self.cancel_caps(who, "south")
 
     async def cap_north(self, who: str, rng: random.Random) -> None:
-        await self.add_cap(who, "north", self._unique(0.8 * self._coop.cap_kw, 1e-2))
+        await self.add_cap(who, "north", self.unique(0.8 * self._coop.cap_kw, 1e-2))
         await asyncio.sleep(rng.uniform(1, 5) * self._coop.round_s)
         await self.cancel_caps(who, "north")
 
@@ -191,15 +200,45 @@ class Clients:
         await self._coop.call(who, f"POST farms/{site}/revoke", audit=f"revocation {site} ", sets=sets)
 
     async def set_share(self, who: str, feeder: str, site: str, near_kw: float, **fields: Any) -> None:
-        kw = self._unique(near_kw)
+        kw = self.unique(near_kw)
         fields |= {"audit": f"farm_changed {site} {kw:g} ", "sets": {f"shares {feeder}": {site: kw}}}
         await self._coop.call(who, f"POST farms/{site}", {"share_kw": kw}, **fields)
+
+    def _two_shares(self) -> tuple[dict[str, float], dict[str, Any]]:
+        """New shares for two farms, and the fields of a change that sets both."""
+        shares_kw = {site: self.unique(61) for site in SOUTH[:2]}
+        audit = f"feeder south changed the rosters .* {shares_kw[SOUTH[0]]:g}"
+        return shares_kw, {"audit": audit, "sets": {"shares south": shares_kw}}
+
+    async def replace_a_roster(self, who: str, rng: random.Random) -> None:
+        """As `apply` does. It must be refused if any of the others has changed that roster meanwhile."""
+        coop, (shares_kw, fields) = self._coop, self._two_shares()
+        if coop.outdated or (read := await coop.call(who, "GET rosters?after=north")).status != 200:
+            return
+        (stored,) = read.answer["rosters"]
+        for site in stored["roster"]["sites"]:
+            site["share_kw"] = shares_kw.get(site["site_id"], site["share_kw"])
+        wanted = {"feeder_id": "south", "roster": stored["roster"], "replaces": stored["digest"]}
+        await coop.call(who, "POST rosters", {"groups": [[wanted]]}, **fields)
+
+    async def export_and_apply(self, who: str, rng: random.Random | None = None) -> Event | None:
+        """While others change the rosters, the folder is nearly always out of date, and must undo nothing."""
+        coop, (shares_kw, fields) = self._coop, self._two_shares()
+        shutil.rmtree(folder := coop.folder / "rosters", ignore_errors=True)
+        if coop.outdated or (await coop.command("export", folder, who=who)).code:
+            return None
+        rows = list(csv.DictReader((folder / "sites.csv").read_text().splitlines()))
+        edited = [row | {"share_kw": shares_kw.get(row["site_id"], row["share_kw"])} for row in rows]
+        coop.write_table("rosters/sites.csv", edited)
+        return await coop.command(
+            "apply", folder, "--yes", who=who, may_be_refused=not self.calm.is_set(), **fields
+        )
 
     async def change_share(self, who: str, rng: random.Random) -> None:
         await self.set_share(who, "north", rng.choice(self._coop.sites), rng.choice([55, 70, 100]))
 
     async def change_settings(self, who: str, rng: random.Random | None = None) -> None:
-        call, kw, factor = self._coop.call, self._unique(SOUTH_KW), self._unique(1, 1e-5)
+        call, kw, factor = self._coop.call, self.unique(SOUTH_KW), self.unique(1, 1e-5)
         await call(who, "POST feeders/south/nominal-cap", {"cap_kw": kw}, **_nominal(kw))
         fields = {"audit": f"feeder south .*export cap of {kw:g} ", "sets": {"export": {"kw": kw}}}
         await call(who, "POST feeders/south/export-cap?insist=true", {"export_cap_kw": kw}, **fields)
@@ -208,7 +247,7 @@ class Clients:
 
     async def type(self, who: str, rng: random.Random) -> None:
         """The commands themselves, which must find a replica that answers."""
-        kw = self._unique(SOUTH_KW)
+        kw = self.unique(SOUTH_KW)
         await self._coop.command("feeders", "set-cap", "south", kw, who=who, **_nominal(kw))
         await self._coop.command(*rng.choice(["changes", "rounds north", "farms list"]).split(), who=who)
 

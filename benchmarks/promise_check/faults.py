@@ -13,12 +13,14 @@ from benchmarks.driver.coop import ENGINEER
 from benchmarks.driver.machines import Machine, send
 from benchmarks.driver.network import dropping
 from benchmarks.promise_check.clients import Clients
-from benchmarks.promise_check.coop import Coop
+from benchmarks.promise_check.coop import ROOT, Coop
+from tests.promise_check.plant import WRONG_CLOCK_S
 
 API_PORT, RELAY_PORT = 7403, 7404
 ROLES = "etcd", "api", "signer", "worker", "relay", "supervisor"
 DISKS = "kept", "empty", "old", "image"
 LONG_S = 45  # for a fault to be ridden out, and for what follows to be judged
+SLOW_SYNC_S = 3.0
 STRANGERS = 200  # connections to each port, in a flood
 EPISODES: dict[str, Callable] = {}
 
@@ -59,6 +61,7 @@ class Faults:
             await asyncio.sleep(self._rng.choice([1, 3, 5, 8, 40]))
             if for_s and time.time() > began_s + for_s:
                 return
+            await self._upgrade_the_next()
             print(f"{time.time() - began_s:5.0f} s  {name}", flush=True)
             if self._rng.random() < 0.3:
                 await self._rng.choice(self.all).take_image()
@@ -69,6 +72,19 @@ class Faults:
             await self._coop.settle()
             if self.stops_when_ready:
                 await self._stop_the_next()
+
+    async def _upgrade_the_next(self) -> None:
+        """As the manual says. So the first faults strike a cluster of two releases."""
+        for machine in [each for each in self.all if each.name in self._coop.outdated][:1]:
+            await asyncio.sleep(LONG_S)
+            with noted(self._coop, "upgrade", [machine], "membership"):
+                self._coop.record("stopped", node=machine.name, code=await machine.shut_down())
+                await machine.power_off()
+                self._coop.upgrade(machine)
+                machine.start()
+                await self._coop.settle()
+                await asyncio.sleep(30)
+            await self._coop.settle()
 
     async def _stop_the_next(self) -> None:
         """`replicas list --wait` has just said that any may be stopped. They take turns, with no draw."""
@@ -180,6 +196,31 @@ class Faults:
                     self._cut(owner, "from-farms-too") if how == "cut" else self._paused(owner)
                 )
             await asyncio.sleep(LONG_S)
+
+    @episode("owner", "all")
+    async def slow_disk(self, how: str) -> None:
+        """One disk takes seconds to sync, or every disk a tenth as long."""
+        machines = self.all if how == "all" else [self._lineup(owner_first=1)[0]]
+        with noted(self._coop, "slow disk", machines, "slow"), contextlib.ExitStack() as stack:
+            for machine in machines:
+                stack.enter_context(machine.slow_disk(SLOW_SYNC_S / (10 if how == "all" else 1)))
+            await asyncio.sleep(LONG_S)
+            await self._expect_progress()
+
+    @episode("ahead", "behind")
+    async def wrong_clock(self, how: str) -> None:
+        victim, offset_s = self._victim(), WRONG_CLOCK_S * (1 if how == "ahead" else -1)
+        sound = dict(victim.env)
+        with noted(self._coop, f"clock {how}", [victim], "clock"):
+            victim.env |= {
+                "PYTHONPATH": f"{ROOT}/tests/deployment/wrong_clock",
+                "CLOCK_OFFSET_S": str(offset_s),
+            }
+            await self.bounce([victim])
+            await asyncio.sleep(LONG_S)
+            await self._expect_progress()
+            victim.env = sound
+            await self.bounce([victim])
 
     @episode("empty", "old")
     async def return_alone(self, how: str) -> None:

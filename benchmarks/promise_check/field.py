@@ -8,20 +8,21 @@ from functools import partial
 from benchmarks.driver.coop import ENGINEER
 from benchmarks.driver.machines import Machine
 from benchmarks.driver.network import dropping
-from benchmarks.promise_check.clients import Clients
 from benchmarks.promise_check.coop import Coop
-from benchmarks.promise_check.faults import noted
+from benchmarks.promise_check.faults import SLOW_SYNC_S, noted
 from tests.promise_check.plant import BACKUP_KWH, DEMAND_KW, IMPORT_KW
 
 HIGH_DEMAND_KW = 55.0  # Under every cap, so that any excess is the batteries'.
 
 
 class FieldFaults:
-    def __init__(self, coop: Coop, clients: Clients, kinds: list[str] | None) -> None:
-        self._coop, self._clients, self._kinds, self._deck = coop, clients, kinds or list(FIELD_FAULTS), []
+    def __init__(self, coop: Coop, kinds: list[str] | None) -> None:
+        self._coop, self._kinds, self._deck = coop, kinds or list(FIELD_FAULTS), []
 
     async def strike(self, _: str, rng: random.Random) -> None:
         """At random, but none twice before all have come. One that the layout can't have does nothing."""
+        if self._coop.outdated <= self._coop.farms.keys():
+            await self._upgrade_some(rng)
         self._deck = self._deck or rng.sample(self._kinds, len(self._kinds))
         farm = self._coop.farms[rng.choice(self._coop.sites)]
         await FIELD_FAULTS[self._deck.pop()](self, farm, rng.choice([3, 10, 34, 42]))
@@ -65,7 +66,8 @@ class FieldFaults:
 
     async def _thin_the_branch(self, farm: Machine, for_s: float) -> None:
         """Only seven of its farms are left."""
-        if farms := [self._coop.farms[site] for site in self._coop.branch]:
+        branches = self._coop.branches
+        if farms := [self._coop.farms[site] for site in branches.get("spur") or branches.get("mill", ())]:
             with noted(self._coop, "thin branch", farms, "field"), self._unplugged(farms[7:]):
                 await asyncio.sleep(42)
 
@@ -103,9 +105,31 @@ class FieldFaults:
         """The meters stop; or with none, only seven farms are left."""
         farms = [] if self._coop.meters else list(self._coop.farms.values())[7:]
         with noted(self._coop, "nothing measured", farms, "field", "blind"), self._unplugged(farms):
-            self._clients.are_meters_silent = True
-            await asyncio.sleep(55)
-            self._clients.are_meters_silent = False
+            await self._with_gains({}, 55)
+
+    async def _with_gains(self, gains: dict[str, float], for_s: float) -> None:
+        sound, self._coop.gains = self._coop.gains, gains
+        await asyncio.sleep(for_s)
+        self._coop.gains = sound
+
+    async def _spoil_a_meter(self, farm: Machine, for_s: float, gains: dict[str, float]) -> None:
+        if self._coop.layout.startswith("meter"):
+            with noted(self._coop, f"meter {'low' if gains else 'silent'}", [], "field", "meter"):
+                await self._with_gains({"second": 1.0} | gains, 70)
+
+    async def _slow_the_disk(self, farm: Machine, for_s: float) -> None:
+        with noted(self._coop, "farm slow disk", [farm], "field"), farm.slow_disk(SLOW_SYNC_S):
+            await asyncio.sleep(34)
+
+    async def _upgrade_some(self, rng: random.Random) -> None:
+        """Once the replicas have been."""
+        coop = self._coop
+        for site in rng.sample(sorted(coop.outdated), min(len(coop.outdated), 3)):
+            with noted(coop, "farm upgrade", [farm := coop.farms[site]], "field"):
+                await coop.kill(farm)
+                coop.upgrade(farm)
+                farm.start()
+                await asyncio.sleep(12)
 
     async def _step_the_load(self, farm: Machine, for_s: float) -> None:
         with noted(self._coop, "step in load", [], "field"):
@@ -125,6 +149,9 @@ FIELD_FAULTS = {
     "looser-listing": FieldFaults._loosen_listing,
     "thin-branch": FieldFaults._thin_the_branch,
     "false-battery": FieldFaults._misreport_battery,
+    "silent-meter": partial(FieldFaults._spoil_a_meter, gains={}),
+    "low-meter": partial(FieldFaults._spoil_a_meter, gains={"main": 0.2}),
+    "slow-disk": FieldFaults._slow_the_disk,
 } | {
     f"reboot{'-alone' * is_cut}:{disk}": partial(FieldFaults._reboot, disk=disk, is_cut=is_cut)
     for disk in ("kept", "old", "empty")

@@ -21,7 +21,15 @@ def _logins(logins: list[Kept]) -> Kept:
 
 
 def _caps(feeder: str, caps: list[Kept]) -> Kept:
-    return {"shows": {f"caps {feeder}": {f"{each['cap_kw']:g}": True for each in caps}}}
+    shows = {f"caps {feeder}": {}, f"limits {feeder}": {}}
+    for each in (each for each in caps if not each["event_id"]):
+        shows[f"{'caps' if is_on_all_import(each) else 'limits'} {feeder}"][f"{each['cap_kw']:g}"] = True
+    return {"shows": shows, "events": [each["event_id"] for each in caps]}
+
+
+def is_on_all_import(cap: Kept) -> bool:
+    """Whether a listed cap is on its whole feeder's import."""
+    return not (cap["branch_id"] or cap.get("site_id") or cap.get("direction") == "export")
 
 
 def _farms(feeder: str, farms: list[Kept]) -> Kept:
@@ -57,8 +65,13 @@ def _status(status: Kept) -> Kept:
         "owner": (north["owner"] or "").partition("/")[0],
         "version": north["version"],
         "newest": north["last"]["round"] if north["last"] else 0,
-        "live": (north["live"] or {}).get("now") or {},
+        "live": _live((north["live"] or {}).get("now") or {}),
     }
+
+
+def _live(now: Kept) -> Kept:
+    kept = {name: value for name, value in now.items() if not isinstance(value, list)}
+    return kept | {each["name"]: each["kw"] for each in now.get("reserves", ())}
 
 
 def _feeder(detail: Kept) -> Kept:

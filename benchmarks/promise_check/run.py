@@ -5,6 +5,7 @@ import contextlib
 import csv
 import random
 import time
+import tomllib
 import traceback
 from argparse import Namespace
 from typing import Any
@@ -14,17 +15,20 @@ from benchmarks.promise_check.clients import Clients, Turn, repeat
 from benchmarks.promise_check.coop import PATIENCE_S, SOUTH, Coop
 from benchmarks.promise_check.faults import Faults, noted
 from benchmarks.promise_check.field import FieldFaults
+from benchmarks.promise_check.links import LinkFaults
+from benchmarks.promise_check.network_operator import NetworkOperator
 from benchmarks.promise_check.reads import READS, SHORT_READS
 from lowmere.farm.status import ask
+from tests.promise_check.plant import IMPORT_KW
 
 
 class Run:
     def __init__(self, options: Namespace, stack: contextlib.AsyncExitStack) -> None:
-        self._options, self._coop = options, Coop(options.out, options.layout, options.round_s, stack)
+        self._options, self._coop = options, Coop(options, stack)
         self._clients = Clients(self._coop)
         self._faults = Faults(self._coop, self._clients, options.seed)
         self._faults.stops_when_ready = options.stop_when_ready
-        self._tasks, self._calm, self._over = asyncio.TaskGroup(), asyncio.Event(), asyncio.Event()
+        self._tasks, self._calm, self._over = asyncio.TaskGroup(), self._clients.calm, asyncio.Event()
 
     async def run(self) -> None:
         await self._coop.found(self._options.replicas, self._options.workers)
@@ -38,8 +42,12 @@ class Run:
                 await self._prove_the_month()
                 await self._misspell_a_config()
                 await self._coop.look("all rounds")  # so that none is missing only because nobody read it
-                if self._options.ending:
+                self._coop.record("disaster")
+                if self._options.ending == "theft":
+                    await self._end_with_a_theft()
+                elif self._options.ending:
                     await self._end_with(self._options.ending)
+                await self._overload()
                 self._over.set()
         except* TimeoutError as errors:
             self._coop.record("gave up", why="".join(traceback.format_exception(errors.exceptions[0]))[-900:])
@@ -58,15 +66,18 @@ class Run:
         for _ in range(4):
             self._start(clients.read, await clients.new_login("viewer", "viewer"), 0.1, self._over)
             self._start(clients.watch, await clients.new_login("watcher"), 2, self._over)
-        logins = [await clients.new_login("writer") for _ in clients.writers()]
+        writers = clients.writers() + NetworkOperator(coop, clients).writers()
+        logins = [await clients.new_login("writer") for _ in writers]
         busy = [
-            self._start(FieldFaults(coop, clients, self._options.farm_faults).strike, "field", 5, self._calm)
+            self._start(FieldFaults(coop, self._options.farm_faults).strike, "field", 5, self._calm),
+            self._start(LinkFaults(coop, self._options.link_faults).strike, "links", 40, self._calm),
         ]
-        for who, (turn, rest_s) in zip(logins, clients.writers(), strict=True):
+        for who, (turn, rest_s) in zip(logins, writers, strict=True):
             busy.append(self._start(turn, who, rest_s, self._calm))
         await self._faults.run(self._options.faults, self._options.minutes and 60 * self._options.minutes)
         self._calm.set()
         await asyncio.wait(busy)
+        await clients.export_and_apply(logins[0])
         await asyncio.sleep(18 + 2 * coop.round_s)
         coop.record("healed")
 
@@ -104,7 +115,6 @@ class Run:
 
     async def _end_with(self, how: str) -> None:
         coop, clients = self._coop, self._clients
-        coop.record("disaster")
         login = await clients.new_login("leaver")
         await clients.add_cap(ENGINEER, "south", 250)
         backed_up = await self._state()
@@ -116,6 +126,8 @@ class Run:
         await clients.change_settings(ENGINEER)
         await clients.set_share(ENGINEER, "south", SOUTH[0], 50)
         await clients.revoke_on_paper(ENGINEER, SOUTH[1])
+        await coop.insist(ENGINEER, "POST farms/f02", {"share_kw": 40})
+        coop.record("lowered", farm="f02", kw=40)
         await asyncio.sleep(3 * coop.round_s)
         latest = await self._state()
         with noted(coop, how, self._faults.all):
@@ -123,6 +135,46 @@ class Run:
             await coop.settle()
             found, is_resumed = await self._state(), await self._do_farms_get_a_new_version()
         coop.record("mended", how=how, backed_up=backed_up, latest=latest, found=found, is_resumed=is_resumed)
+
+    async def _end_with_a_theft(self) -> None:
+        """The stolen replica runs on. A change is made between the review and the first confirmation."""
+        coop, stolen = self._coop, self._faults.all[-1]
+        with noted(coop, "theft", self._faults.all):
+            await coop.must("replicas", "remove", stolen.name, "--stolen")
+            start = time.time()
+            del coop.replicas[stolen.name]
+            await coop.settle()
+            await asyncio.sleep(30)
+            digest = (await coop.must("replicas", "confirm", "--json"))["digest"]
+            await coop.must("caps", "add", "south", 250)
+            stale = await coop.command("replicas", "confirm", "--digest", digest)
+            digest = (await coop.must("replicas", "confirm", "--json"))["digest"]
+            coop.record("theft", start=start, stale_digest_code=stale.code)
+            await coop.must("replicas", "confirm", "--digest", digest)
+            coop.tokens[ENGINEER] = tomllib.loads((coop.office / "operator.toml").read_text())["token"]
+            await stolen.power_off()
+            is_resumed = await self._do_farms_get_a_new_version()
+        coop.record("mended", how="theft", is_resumed=is_resumed)
+
+    async def _overload(self) -> None:
+        """The batteries stall and the load passes the caps. Once that is an alarm, the owner is killed."""
+        coop, start, alarmed_s, later = self._coop, time.time(), None, []
+
+        async def alarms() -> list[str] | None:
+            await asyncio.sleep(1)
+            call = await coop.call(ENGINEER, "status")
+            return call.alarms if hasattr(call, "live") else None
+
+        with noted(coop, "overload", [*self._faults.all, *coop.farms.values()]):
+            for farm in coop.farms.values():
+                (farm.folder / "stalled").touch()
+            coop.set_demand(IMPORT_KW - 1)
+            while not alarmed_s and time.time() < start + 90:
+                alarmed_s = time.time() if "over_cap" in (await alarms() or ()) else None
+            if alarmed_s and len(coop.replicas) > 2:
+                await coop.kill(coop.replicas.pop(coop.owner))
+                later = [found for _ in range(20) if (found := await alarms()) is not None]
+        coop.record("overload", start=start, alarmed_s=alarmed_s, later=later)
 
     async def _lose_and_mend(self, how: str) -> None:
         replicas = self._faults.all

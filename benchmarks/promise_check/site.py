@@ -2,7 +2,8 @@
 
 It runs in the farm's folder. `devices.json` outlasts the controller, as inverters do. The run writes the
 demand to `../demand_kw`, and makes a file for each fault: `deaf` loses every signal, `silent` every
-sample of the devices, and with `lying` the live sum is told that the battery discharges in full.
+sample of the devices, `stalled` stops the battery, and with `lying` the live sum is told that it
+discharges in full.
 """
 
 import asyncio
@@ -69,6 +70,7 @@ class Site:
     def __init__(self, folder: Path) -> None:
         self._folder, config = folder, read_farm_config(folder / "farm.toml")
         self._site, self._disk = config.site, StateFile(Path(config.data_dir))
+        self.fixed_timeout_s = config.site.timeout_s
         recorder = Recorder(folder.with_name(f"{folder.name}-{os.getpid()}.jsonl"))
         self._note = partial(recorder, farm=config.site.site_id, machine=folder.name)
         self._devices, self._links = devices_in(folder), itertools.count()
@@ -118,7 +120,8 @@ class Site:
         )
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
-        self._change(command_kw=battery_kw, command_ends_s=time.time() + hold_s)
+        ends_s = time.time() + (self.fixed_timeout_s or hold_s)
+        self._change(command_kw=battery_kw * (not (self._folder / "stalled").exists()), command_ends_s=ends_s)
         bounds, devices = self._app.loop.command.bounds, self._devices
         self._note(
             "command",

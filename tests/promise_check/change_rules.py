@@ -13,7 +13,7 @@ from typing import Any
 
 from tests.operations_check.record import Event
 from tests.operations_check.values import may_have_worked
-from tests.promise_check.plant import CAP_KW_A_FARM
+from tests.promise_check.plant import CAP_KW_A_FARM, WRONG_CLOCK_S
 from tests.promise_check.timeline import PROMPT_S, Cases, HighWater, Timeline, grouped, rule
 
 # Kinds of entry that only the recorded changes make. Others also come of enrolment and faults.
@@ -33,7 +33,7 @@ class Order:
         logs = [call for call in run.having("entries") if call.op == "all changes"]
         self.entries, self.read_s = (logs[-1].entries, logs[-1].start) if logs else ([], -math.inf)
         self.unlogged = grouped(filter(may_have_worked, run.having("audit")), "who")
-        self.calls = [self._claim(entry) for entry in self.entries]
+        self.calls = [self._claim(entry, run.setup.t) for entry in self.entries]
         self.states = [run.setup.first]
         for call in self.calls:
             state = dict(self.states[-1])
@@ -44,9 +44,10 @@ class Order:
         self.placed = [(place, call) for place, call in enumerate(self.calls, 1) if call]
         self.confirmed = HighWater((call.t, place) for place, call in self.placed if call.status == 200)
 
-    def _claim(self, entry: dict[str, Any]) -> Event | None:
+    def _claim(self, entry: dict[str, Any], began_s: float) -> Event | None:
         """The call that made an entry: of those like it, the last that was sent before it was stamped."""
         calls, stamped_s = self.unlogged[entry["who"]], datetime.fromisoformat(entry["time"]).timestamp()
+        stamped_s -= WRONG_CLOCK_S * round((stamped_s - began_s) / WRONG_CLOCK_S)
         words = _words(entry)
         for index in reversed(range(len(calls))):
             if calls[index].start <= stamped_s and re.match(calls[index].audit, words):
@@ -92,7 +93,7 @@ def entries_were_asked_for(run: Timeline) -> Cases:
     """Each entry is of its own request, which was not refused"""
     order = Order(run)
     for entry, call in zip(order.entries, order.calls, strict=True):
-        if TRACKED.match(entry["kind"]) or entry["who"].startswith("writer"):
+        if (TRACKED.match(entry["kind"]) and entry["who"] != "OpenADR") or entry["who"].startswith("writer"):
             yield call, entry
 
 
@@ -171,7 +172,7 @@ def commands_find_a_replica(run: Timeline) -> Cases:
     """A command succeeds while a majority is well"""
     for call in run.having("code"):
         if call.who.startswith("writer") and run.is_majority_well(call.start - PROMPT_S, call.t):
-            yield call.code == 0, call
+            yield call.code == 0 or (call.code == 2 and getattr(call, "may_be_refused", False)), call
 
 
 def answers_when_cut_off(run: Timeline, calls: list[Event]) -> Cases:

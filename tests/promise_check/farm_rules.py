@@ -1,13 +1,12 @@
 """Rules for each farm, by its status and by the commands that its battery got."""
 
+import math
 from collections.abc import Iterator
 
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order
-from tests.promise_check.plant import IMPORT_KW, REPEATING
+from tests.promise_check.plant import IMPORT_KW, JITTER_KW, REPEATING
 from tests.promise_check.timeline import PROMPT_S, Cases, HighWater, Timeline, grouped, rule
-
-JITTER_KW = 0.11  # of the demand, between two samples
 
 
 @rule("P4")
@@ -33,6 +32,25 @@ def farms_go_on_after_a_disaster(run: Timeline) -> Cases:
     """After a restore or a recovery no farm goes back, and all get a new version"""
     yield from ((held, event) for held, event in versions_never_go_back(run) if event.t > run.end_s)
     yield from ((each.is_resumed, each.how) for each in run["mended"])
+
+
+@rule("BAK-6")
+def lost_changes_raise_no_share(run: Timeline) -> Cases:
+    """After a disaster, a farm is not told again of a share that it had given up since the backup"""
+    for lowered in run["lowered"]:
+        own = [each for each in run["status"] if each.farm == lowered.farm and each.t > lowered.t]
+        heard_s = next((each.t for each in own if each.share_kw == lowered.kw), math.inf)
+        yield from ((each.share_kw <= lowered.kw, each) for each in own if each.t > heard_s)
+
+
+@rule("REP-6")
+def a_theft_stops_charging(run: Timeline) -> Cases:
+    """From seconds after `--stolen` until the confirmation, no farm charges from the grid"""
+    for held in run["theft"]:
+        for each in run["command"]:
+            if held.start + PROMPT_S < each.t < held.t:
+                yield each.kw <= max(-each.load_kw, 0) + JITTER_KW, each
+        yield held.stale_digest_code == 2, held
 
 
 @rule("P4 FRM-1")

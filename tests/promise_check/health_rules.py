@@ -90,6 +90,17 @@ def connections_outlive_a_worker(run: Timeline) -> Cases:
                 )
 
 
+@rule("OPS-9")
+def a_wrong_clock_owns_nothing(run: Timeline) -> Cases:
+    """A replica whose clock is a day out owns no feeder, and no farm hears of a round that has not begun"""
+    for fault in (each for each in run.faults if "clock" in each.traits):
+        for call in run.having("owner"):
+            if fault.start + 2 * PROMPT_S < call.start and call.t < fault.t:
+                yield call.owner not in fault.nodes, call
+        heard = (each for each in run["SignedOutcome"] + run["Open"] if fault.start < each.t < fault.t + 60)
+        yield from ((run.start_of(each.round) < each.t + 1, each) for each in heard)
+
+
 @rule("MON-1")
 def status_tells_the_truth(run: Timeline) -> Cases:
     """`status` has an alarm while a replica is away, and says that rounds run only if one ended lately"""

@@ -11,8 +11,7 @@ import numpy as np
 
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order, answers_when_cut_off
-from tests.promise_check.farm_rules import JITTER_KW
-from tests.promise_check.plant import CAP_KW_A_FARM, IMPORT_KW, Devices, TrueDraw
+from tests.promise_check.plant import CAP_KW_A_FARM, IMPORT_KW, JITTER_KW, Devices, TrueDraw
 from tests.promise_check.timeline import Cases, Timeline, grouped, rule
 
 GRANT_S, STEP_S, OVERLAP_S = 30, 60, 3  # as SIG-1, SIG-4 and SIG-2 give them
@@ -42,6 +41,17 @@ def true_means_kw(run: Timeline) -> dict[str, np.ndarray]:
     return {farm: draw.means(edges_s) for farm, draw in true_draws(run).items()}
 
 
+def branches_of(run: Timeline) -> dict[str, list[str]]:
+    """All the farms under each branch."""
+    found = defaultdict(list)
+    for farm, site in run.setup.sites.items():
+        branch = site["branch_id"]
+        while branch:
+            found[branch].append(farm)
+            branch = run.setup.parents.get(branch)
+    return dict(found)
+
+
 def loadings(run: Timeline, draws: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
     """The flow through each constraint in each second, as a part of its cap."""
     seconds = np.array(list(run.seconds()))
@@ -50,27 +60,34 @@ def loadings(run: Timeline, draws: dict[str, np.ndarray]) -> dict[str, np.ndarra
         if caps:
             caps_kw[(start < seconds) & (seconds < end)] = min(map(float, caps))
     found = {"feeder": sum(draws.values()) / caps_kw}
-    if branch := [farm for farm, site in run.setup.sites.items() if site["branch_id"]]:
-        found["branch"] = sum(draws[farm] for farm in branch) / (CAP_KW_A_FARM * len(branch))
-        found["export"] = -sum(draws.values()) / run.setup.export_cap_kw
+    for name, farms in branches_of(run).items():
+        found[f"branch {name}"] = sum(draws[farm] for farm in farms) / (CAP_KW_A_FARM * len(farms))
+    for name, cap_kw in run.setup.export_caps_kw.items():
+        found[f"export {name}".strip()] = -sum(map(draws.get, branches_of(run).get(name, draws))) / cap_kw
     return found
 
 
-def _within_cap(run: Timeline, name: str) -> Cases:
-    over_s = 0
-    for at, part in zip(run.seconds(), loadings(run, true_draws_kw(run)).get(name, ()), strict=False):
-        over_s = over_s + 1 if part > 1 else 0
-        yield over_s <= STEP_S, Event(t=at, of_the_cap=part, over_s=over_s)
+def _of_kind(run: Timeline, kind: str, draws: dict[str, np.ndarray]) -> list[tuple[str, np.ndarray]]:
+    return [(name, parts) for name, parts in loadings(run, draws).items() if name.startswith(kind)]
 
 
-def _means_within_cap(run: Timeline, name: str) -> Cases:
+def _within_cap(run: Timeline, kind: str) -> Cases:
+    for name, parts in _of_kind(run, kind, true_draws_kw(run)):
+        over_s = 0
+        for at, part in zip(run.seconds(), parts, strict=True):
+            over_s = over_s + 1 if part > 1 else 0
+            yield over_s <= STEP_S, Event(t=at, cap=name, of_the_cap=part, over_s=over_s)
+
+
+def _means_within_cap(run: Timeline, kind: str) -> Cases:
     """A part of a quarter-hour can show a breach, but only a whole one can show that there was none."""
     quarters = defaultdict(list)
-    for at, part in zip(run.seconds(), loadings(run, true_means_kw(run)).get(name, ()), strict=False):
-        quarters[at // 900].append(part)
-    for quarter, parts in quarters.items():
+    for name, parts in _of_kind(run, kind, true_means_kw(run)):
+        for at, part in zip(run.seconds(), parts, strict=True):
+            quarters[name, at // 900].append(part)
+    for (name, quarter), parts in quarters.items():
         if len(parts) == 900 or sum(parts) > 900:
-            yield sum(parts) <= 900, Event(t=900 * quarter, mean_of_the_cap=sum(parts) / 900)
+            yield sum(parts) <= 900, Event(t=900 * quarter, cap=name, mean_of_the_cap=sum(parts) / 900)
 
 
 @rule("RND-10 SIG-4")
@@ -81,13 +98,13 @@ def the_feeders_means_fit(run: Timeline) -> Cases:
 
 @rule("RND-10 SIG-6")
 def the_branchs_means_fit(run: Timeline) -> Cases:
-    """No quarter-hour's mean is over the branch's cap"""
+    """No quarter-hour's mean is over a branch's cap"""
     return _means_within_cap(run, "branch")
 
 
 @rule("SIG-7")
 def exports_means_fit(run: Timeline) -> Cases:
-    """No quarter-hour's mean is over the export cap"""
+    """No quarter-hour's mean is over an export cap"""
     return _means_within_cap(run, "export")
 
 
@@ -99,7 +116,7 @@ def the_feeder_keeps_its_cap(run: Timeline) -> Cases:
 
 @rule("RND-10 SIG-6")
 def the_branch_keeps_its_cap(run: Timeline) -> Cases:
-    """The branch is over its cap for at most 60 s"""
+    """A branch is over its cap for at most 60 s"""
     return _within_cap(run, "branch")
 
 
@@ -107,11 +124,9 @@ def the_branch_keeps_its_cap(run: Timeline) -> Cases:
 def export_keeps_its_cap(run: Timeline) -> Cases:
     """Export is over its cap for at most 60 s, and a round's export shares fit it"""
     yield from _within_cap(run, "export")
-    for copies in grouped(run["SignedOutcome"], "round").values() if run.setup.export_cap_kw else ():
-        yield (
-            sum({each.farm: each.export_kw for each in copies}.values()) <= run.setup.export_cap_kw,
-            copies[0],
-        )
+    for copies in grouped(run["SignedOutcome"], "round").values() if run.setup.export_caps_kw else ():
+        shares_kw = {each.farm: each.export_kw for each in copies}
+        yield sum(shares_kw.values()) <= run.setup.export_caps_kw[""], copies[0]
 
 
 @rule("SIG-4")
@@ -165,7 +180,7 @@ def signals_lapse(run: Timeline) -> Cases:
 def export_needs_a_signal(run: Timeline) -> Cases:
     """With no signal for 30 s, a farm exports no more than its share for longer than one sample"""
     signals, outcomes = grouped(run["Signal"], "farm"), grouped(run["SignedOutcome"], "farm")
-    for farm, draws_kw in true_draws_kw(run).items() if run.setup.export_cap_kw else ():
+    for farm, draws_kw in true_draws_kw(run).items() if run.setup.export_caps_kw else ():
         for index, at in enumerate(run.seconds()):
             if draws_kw[index] < 0 and not _recent(signals[farm], at):
                 held = [each for each in outcomes[farm] if each.t < at][-1:] + _recent(outcomes[farm], at + 4)
@@ -255,7 +270,7 @@ def viewers_see_only_means(run: Timeline) -> Cases:
             yield call.live["is_mean"] and call.live["cut"] is None, call
 
 
-def _watched(run: Timeline) -> Iterable[Event]:
+def watched(run: Timeline) -> Iterable[Event]:
     return (call for call in run.having("live") if call.who.startswith("watcher"))
 
 
@@ -263,7 +278,7 @@ def _watched(run: Timeline) -> Iterable[Event]:
 def the_live_draw_is_true(run: Timeline) -> Cases:
     """The draw in `status` is what the farms drew, give or take the noise and the losses"""
     draws = true_draws(run).values()
-    for call in _watched(run):
+    for call in watched(run):
         if (kw := call.live.get("draw_kw")) is None or call.live["absent_farms"]:
             continue
         if (first := int(call.start - call.live["age_s"] - GRANT_S - 5 - run.setup.t)) >= 0:
@@ -275,7 +290,7 @@ def the_live_draw_is_true(run: Timeline) -> Cases:
 @rule("MON-2")
 def nothing_old_is_shown_as_live(run: Timeline) -> Cases:
     """A draw is shown only while it is fresh, and never while nothing is measured"""
-    for call in _watched(run):
+    for call in watched(run):
         if call.live.get("draw_kw") is not None:
             yield call.live["age_s"] < SHOWN_S and not run.throughout("blind", call.start - 20, call.t), call
 
@@ -284,10 +299,10 @@ def nothing_old_is_shown_as_live(run: Timeline) -> Cases:
 def a_shown_draw_was_lately_sent(run: Timeline) -> Cases:
     """Whatever age `status` gives, a draw is shown only soon after its reading or a keeper's answer"""
     readings = [call for call in run["call"] if hasattr(call, "reading_kw")]
-    posted = grouped(readings, "reading_kw")
-    for call in _watched(run):
+    posted, answers = grouped(readings, "reading_kw"), run["EntryAnswer"] + run["TickAnswer"]  # 0.6.0's too
+    for call in watched(run):
         if (kw := call.live.get("draw_kw")) is not None:
-            sources = run["EntryAnswer"] if call.live["source"] == "farms" else posted.get(kw, readings)
+            sources = answers if call.live["source"] == "farms" else posted.get(kw, readings)
             yield (
                 any(
                     call.start - SHOWN_S < each.t and getattr(each, "start", each.t) < call.t
@@ -322,8 +337,9 @@ def the_proofs_bounds_hold_the_truth(run: Timeline) -> Cases:
     """In each whole quarter-hour, the true mean through each cap is within the proof's least and most"""
     draws, quarters = true_means_kw(run), np.array(list(run.seconds())) // 900
     flows_kw = defaultdict(float, {"import": sum(draws.values()), "export": -sum(draws.values())})
-    for farm, site in run.setup.sites.items():
-        flows_kw[f"branch {site['branch_id']}"] += draws[farm]
+    for name, farms in branches_of(run).items():
+        flows_kw[f"branch {name}"] = sum(draws[farm] for farm in farms)
+        flows_kw[f"export branch {name}"] = -flows_kw[f"branch {name}"]
     for row in (row for proof in run["proof"] for row in proof.rows if row.get("least_kw")):
         is_in = quarters == datetime.fromisoformat(row["start"]).timestamp() // 900
         if is_in.sum() == 900:
@@ -343,10 +359,26 @@ def the_loop_goes_on(run: Timeline) -> Cases:
         is_running = run.setup.t + 40 < event.start < min(run.end_s, Order(run).read_s)
         return is_running and not is_blind and run.is_majority_well(event.start - 30, event.t)
 
-    yield from ((call.live.get("draw_kw") is not None, call) for call in filter(is_due, _watched(run)))
+    yield from ((call.live.get("draw_kw") is not None, call) for call in filter(is_due, watched(run)))
     for status in filter(is_due, run["status"]):
         if run.is_spared(status.farm, status.start - 40, status.t):
             yield status.limit["signal"] is not None, Event(t=status.t, farm=status.farm, **status.limit)
+
+
+@rule("REP-1")
+def an_upgrade_lapses_no_grant(run: Timeline) -> Cases:
+    """A sound farm keeps its signal while a replica is upgraded"""
+    for upgrade in (each for each in run.faults if each.what == "upgrade"):
+        others = [each for each in run.touching(upgrade.start - 40, upgrade.healed_s) if each is not upgrade]
+        if all("field" in each.traits and "blind" not in each.traits for each in others):
+            for status in run["status"]:
+                if upgrade.start < status.t < upgrade.healed_s and run.is_spared(
+                    status.farm, status.t - 80, status.t
+                ):
+                    yield (
+                        status.limit["signal"] is not None,
+                        Event(t=status.t, farm=status.farm, **status.limit),
+                    )
 
 
 @rule("SIG-5")

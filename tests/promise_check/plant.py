@@ -9,6 +9,8 @@ import numpy as np
 DEMAND_KW, IMPORT_KW, SHARE_KW, BACKUP_KWH = 25.0, 110.0, 70.0, 60.0
 CAP_KW_A_FARM = 80.0
 NO_LIMIT_KW = 1e6
+JITTER_KW = 0.11  # of the demand, between two samples
+WRONG_CLOCK_S = 86400
 CHEAP_INTERVALS = 8  # from the run's first, on every tariff
 # Two farms are on a repeating tariff with these prices. One that is only listed has few prices left.
 REPEATING, CHEAP_PRICE, DEAR_PRICE = "repeating", 0.09, 0.39

@@ -112,7 +112,8 @@ SOUND = [
         "epoch_s": 0,
         "round_s": 6,
         "booted_s": 0,
-        "export_cap_kw": 50,
+        "export_caps_kw": {"": 50},
+        "parents": {},
         "first_interval": 0,
     }
     | {"sites": {"f": SITE}, "first": {"logins": {"ann": "operator"}}},

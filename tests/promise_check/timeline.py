@@ -8,7 +8,7 @@ A fault has some of these traits:
     membership   the list of replicas changed        blind    the feeder's draw could not be measured
 
 A fault of one process has that process's role as its trait. A farm may be `away`, have a `loosened` listing,
-or be `deaf`, `silent` or `lying`.
+or be `deaf`, `silent` or `lying`. A replica may be `slow` or have a wrong `clock`. A `meter` may be faulty.
 """
 
 import bisect
@@ -120,6 +120,7 @@ class Timeline(Record):
         return any(each.what == "farm pause" and event.farm in each.nodes for each in faults)
 
     def seconds(self, step_s: float = 1.0) -> Iterator[float]:
-        """From the start of the faults until the farms' last word."""
+        """From the start of the faults until the farms' last word, or the closing overload."""
         last_s = max((each.t for each in self["status"]), default=0)
+        last_s = min([last_s, *(each.start for each in self["overload"])])
         return itertools.takewhile(lambda each: each < last_s, itertools.count(self.setup.t, step_s))

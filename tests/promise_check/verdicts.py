@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from tests.promise_check import health_rules, loop_rules, round_rules, tariff_rules  # noqa: F401
+from tests.promise_check import farm_rules, health_rules, limit_rules, loop_rules, round_rules, tariff_rules  # noqa: F401
 from tests.promise_check.timeline import RULES, Cases, Timeline, grouped
 
 PROMISES = Path(__file__).parents[2] / "docs/promises.md"
@@ -77,6 +77,8 @@ def _totals(run: Timeline) -> Iterator[str]:
     yield f"Calls   {len(run['call'])}, with {len(changes)} changes, of which {confirmed} were confirmed"
     ticks, signals = len(grouped(run["EntryAnswer"], "tick")), len(grouped(run["Signal"], "sha"))
     yield f"Loop    {ticks} live sums, {signals} signals"
+    replayed = sum(each.datagrams for each in run["replayed"])
+    yield f"Limits  {len(run['limit'])} on branches, sites and export; {replayed} datagrams were replayed"
     loadings = loop_rules.loadings(run, loop_rules.true_draws_kw(run))
     peaks = (f"{name} {parts.max(initial=0):.0%}" for name, parts in loadings.items())
     yield f"Peaks   {', '.join(peaks)} of the cap"
