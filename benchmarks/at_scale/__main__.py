@@ -68,6 +68,8 @@ def parse() -> argparse.Namespace:
     planning.add_argument(
         "--pause", type=int, default=0, help="so many replicas, from the second or only round's deadline"
     )
+    faults = "so often, pause, kill, wipe or roll back as many replicas as may fail"
+    planning.add_argument("--fault-every-s", type=float, default=0.0, help=faults)
     planning.add_argument(
         "--operator", action="store_true", help="change each feeder's limits every 5 minutes"
     )
@@ -125,6 +127,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         has_operator=given.operator,
         starting_s=starting_s,
         follow_s=given.follow_s,
+        fault_every_s=given.fault_every_s,
     )
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.at_scale.faults import strike
 from benchmarks.at_scale.operator import operate
 from benchmarks.at_scale.usage import record_usage
 from benchmarks.driver.history import store_history
@@ -50,6 +51,7 @@ async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
         async with replica.store(TICK_S) as store:
             work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
             work += [_pause(run, replica)] if is_paused else []
+            work += [strike(run, number, replica)] if run.plan.fault_every_s else []
             work += (
                 [_fill_store(run, store, replica.disk, prices, sizes, records)]
                 if prices and number == 0

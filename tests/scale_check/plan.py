@@ -42,6 +42,7 @@ class Plan(msgspec.Struct, frozen=True):
     has_operator: bool = False
     starting_s: float = 0.0  # over which farms start, since each process must do the handshakes of thousands
     follow_s: float = 0.0  # for which the last round is followed, if not to its end
+    fault_every_s: float = 0.0
 
     def save(self, folder: Path) -> None:
         CoopKeys.create().save(folder / "keys")
