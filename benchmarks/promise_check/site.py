@@ -70,7 +70,7 @@ class Site:
     def __init__(self, folder: Path) -> None:
         self._folder, config = folder, read_farm_config(folder / "farm.toml")
         self._site, self._disk = config.site, StateFile(Path(config.data_dir))
-        self.fixed_timeout_s = config.site.timeout_s
+        self.fixed_timeout_s = config.site.timeout_s or 0.0
         recorder = Recorder(folder.with_name(f"{folder.name}-{os.getpid()}.jsonl"))
         self._note = partial(recorder, farm=config.site.site_id, machine=folder.name)
         self._devices, self._links = devices_in(folder), itertools.count()
@@ -141,7 +141,7 @@ class Site:
         )
 
     async def set_reserve(self, backup_kwh: float) -> float:
-        return 0.0
+        return backup_kwh
 
     async def close(self) -> None:
         self._change(command_kw=0.0)
