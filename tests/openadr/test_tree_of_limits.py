@@ -14,7 +14,7 @@ from lowmere.replica.api.caps import caps_in
 from lowmere.replica.openadr import stored_caps, timeline
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
-from lowmere.store.client import Get
+from lowmere.store.client import Get, Put
 from tests.openadr.network import following
 from tests.openadr.test_events import CONFIG, FIRST, START
 from tests.openadr.test_version_3 import event
@@ -203,3 +203,18 @@ async def test_nothing_is_sent_although_an_event_asks_for_each_sites_readings():
     async with linked() as link:
         assert not await link.poll(event([20], targets=["north-2"], **asks))
         assert await link.caps() and set(link.server.requests) == {("GET", "/events", b"")}
+
+
+async def test_a_poll_stores_its_limit_though_an_operator_changes_that_feeder_meanwhile(monkeypatch):
+    async with linked() as link:
+        store, changes = link.store, [replace(NORTH, cap_kw=900.0)]
+        sound = store.txn
+
+        async def overtaken(conditions, then, *more):
+            if changes and any(each.key.startswith(layout.CAPS) for each in then if isinstance(each, Put)):
+                store.put(layout.FeederKeys("north").roster, encode(changes.pop()))
+            return await sound(conditions, then, *more)
+
+        monkeypatch.setattr(store, "txn", overtaken)
+        assert not await link.poll(event([300], targets=["north"]))
+        assert not changes and [cap.cap_kw for cap in await link.caps()] == [300]

@@ -140,6 +140,9 @@ class Transaction:
     def _on_tried(self, may_be_stored: bool) -> None:
         pass
 
+    def on_overtaken(self) -> None:
+        """Called before a change is tried again, since another came first."""
+
     async def _await_restore(self) -> None:
         """Wait for a restore to end, since it could undo a change that was made meanwhile."""
         for _ in range(RESTORE_LOOKS):
@@ -176,6 +179,11 @@ class RequestContext(Transaction):
         if self.caller:
             self.caller.may_have_changed |= may_be_stored
 
+    def on_overtaken(self) -> None:
+        """Raises an HTTP 412 if the request may not be decided again."""
+        if self.caller:
+            self.caller.on_overtaken()
+
 
 def update(function: Handler) -> Handler:
     """The function as a read-modify-write: it is run again until its `commit` finds nothing changed.
@@ -184,13 +192,12 @@ def update(function: Handler) -> Handler:
     """
 
     @wraps(function)
-    async def until_stored(call: RequestContext, *arguments: Any, **named: Any) -> Any:
+    async def until_stored(call: Transaction, *arguments: Any, **named: Any) -> Any:
         while True:
             try:
                 return await function(replace(call, conditions=[]), *arguments, **named)
             except Stale:
-                if call.caller:
-                    call.caller.on_overtaken()
+                call.on_overtaken()
 
     return cast(Handler, until_stored)
 
