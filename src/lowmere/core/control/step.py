@@ -55,6 +55,7 @@ from lowmere.core.control.tracking import (
     SETPOINT,
     SOLAR,
     STEADY_S,
+    TIME,
     ControlSample,
     track,
 )
@@ -66,6 +67,7 @@ SOON_S = 15.0  # or twice that if a figure is late, since the making up is then 
 RESPONSES = 3.0
 # Of the connection: a smaller excess may be a meter's noise, while the battery charges right up to it.
 METER_NOISE = 0.02
+WATT_KW = 0.001  # No meter shows less, so a rise by halves takes the last of the room whole.
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 # Discharge slows as the charge nears `backup_kwh`, so that a late gauge or a last command can't go below it.
 BACKUP_TAPER_S = 45.0
@@ -235,12 +237,13 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         pace = past_to_left = 0.0  # Its load keeps to the share, so any excess was charged before fallback.
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
     shown_load_kw = sample.demand_kw - sample.solar_kw
-    # Until a figure has been seen to be late, a rise at the meter is load, as far as the connection goes.
-    fuse_load_kw = load_kw if state.meter_sync_score < -LEAST_MOVE_KW else max(load_kw, shown_load_kw)
-    connection_kw = min(
-        _connection_room_kw(state, fuse_load_kw, bounds.import_kw),
-        max(bounds.import_kw - shown_load_kw - _unshown_rise_kw(state, sample), sample.setpoint_kw, 0.0),
-    )
+    # As far as the connection goes, a rise at the meter that the battery's figure lacks is always load.
+    connection_kw = _connection_room_kw(state, max(load_kw, shown_load_kw), bounds.import_kw)
+    if state.meter_sync_score < -LEAST_MOVE_KW:
+        connection_kw = min(
+            _connection_room_kw(state, max(load_kw, shown_load_kw - WATT_KW), bounds.import_kw),
+            max(_rise_limit_kw(state, bounds.import_kw), sample.setpoint_kw, 0.0),
+        )
     draw_kw = min(
         max(min(limit_kw, bounds.share_kw) - load_kw, 0.0),
         # Load that may be only a late figure's doing cuts nothing, but it allows no rise either.
@@ -293,13 +296,19 @@ def _load_range_kw(state):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True, inline="always")
-def _unshown_rise_kw(state, sample):  # type: ignore[no-untyped-def]
-    """The recent rise in the battery's power that a meter which is known to be late may not show yet."""
-    least_kw = sample.battery_kw
-    if state.meter_sync_score < -LEAST_MOVE_KW:
-        for row in range(state.count):
-            least_kw = min(least_kw, state.recent[row, FIGURE])
-    return sample.battery_kw - least_kw
+def _rise_limit_kw(state, import_kw):  # type: ignore[no-untyped-def]
+    """The most to which charging may rise within the connection, once a figure has been seen to be late.
+
+    A late meter may be showing the battery's lowest recent power. Behind a late battery figure a rise counts
+    twice, as load too. So each takes only half of the room, and none has to be taken back.
+    """
+    recent, last = state.recent, state.count - 1
+    room_kw = import_kw - recent[last, DRAW]
+    most_kw = min(recent[last, FIGURE], recent[last, SETPOINT]) + (room_kw + WATT_KW) / 2
+    for row in range(state.count):
+        if recent[row, TIME] >= state.now_s - LATE_S:
+            most_kw = min(most_kw, recent[row, FIGURE] + room_kw)
+    return most_kw
 
 
 @numba.njit(cache=True)
