@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from lowmere.core.control.commands import Command, CommandHistory
+from lowmere.core.control.commands import KEPT_S, Command, CommandHistory
 from lowmere.core.control.health import TENTH, Condition, Finding, least_step_kw
 from lowmere.core.control.meter_validator import LAG_S
 from lowmere.core.control.setpoint_step import KILO, MATCH, matches
@@ -21,7 +21,7 @@ NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, 
 IGNORED_AFTER_S = 30.0
 STALLED_AFTER_S = MAX_RESPONSE_S + RESPONSE_STEP_S + IGNORED_AFTER_S
 IDLE = 0.005  # of the battery's kW: no more than its standby draw
-FORGET_S = 900.0  # with no charging asked of it, after which a stall is no longer reported
+FORGET_S = 900.0  # with no charging asked of it, after which a stall is forgotten
 GAUGE_PROOF = 0.015  # of the battery's kWh: energy that even a gauge in whole percent must show
 RARE = 0.1  # of the time
 TRICKLE_S = 60.0  # for which one figure of the meter is evidence of room for a trickle of charging
@@ -156,11 +156,21 @@ class BatteryResponse:
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
         for stall in self._stalls:
-            if not self.trouble and stall.is_found(now_s):
+            # A figure in a wrong unit stays wrong, but a stall may have ended unseen.
+            is_current = stall.is_found(now_s) and (
+                self._is_faint or self._has_command_to_answer(sample, site)
+            )
+            if is_current and not self.trouble:
                 self.trouble = (
                     f"the battery ignores its commands: it has been idle since it was told to {stall.verb} "
                     f"at {stall.told_kw:.1f} kW; or its power figure is stuck at 0, or in a wrong unit"
                 )
+
+    def _has_command_to_answer(self, sample: Sample, site: Site) -> bool:
+        """Whether a recent command is due. With none it ignores nothing, and can't show that it works."""
+        now_s = sample.taken_s
+        least_kw, most_kw = self.commands.wanted_range_kw(now_s - KEPT_S, now_s - self.assumed_s)
+        return (most_kw > 0 and not _is_full(sample, site)) or (least_kw < 0 and not _is_empty(sample, site))
 
     def _watch_unit(self, was_kw: float, sample: Sample, site: Site) -> None:
         faint_kw, step_kw = (1 + MATCH) * site.battery.kw / KILO, least_step_kw(site.battery.kw)

@@ -9,6 +9,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
+from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.control.commands import KEPT_S, CommandHistory
 from lowmere.core.control.health import (
     TENTH,
@@ -21,7 +22,7 @@ from lowmere.core.control.health import (
     present,
 )
 from lowmere.core.control.meter_validator import LAG_S, LEAST_MOVE_KW
-from lowmere.core.control.setpoint_step import MATCH, STILL, TRAILS_S, Moment, Step
+from lowmere.core.control.setpoint_step import MATCH, STILL, TRAILS_S, Moment, Step, matches
 from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import RESPONSE_STEP_S
 
@@ -99,6 +100,8 @@ class CrossCheck:
         is_told = now_s <= self._commands.last.ends_s  # If not, it may run by its own programme.
         told_kw = self._commands.last.kw if is_told or self._health.is_faulty else sample.battery_kw
         now = Moment(now_s, told_kw, sample.battery_kw, sample.grid_kw + sample.solar_kw, sample.grid_kw)
+        if abs(told_kw) > LEAST_KW and matches(now.battery_kw, told_kw):
+            self._health.note_obeyed(now_s)
         if self._has_flipped(now):
             self._health.note(Evidence.OPPOSED)
         self._least_draw_kw = min(self._least_draw_kw, now.draw_kw) if told_kw < 0 else now.draw_kw

@@ -162,6 +162,15 @@ class Health:
         self._fault, self.paused_until_s = fault, now_s + self._pause_s
         self.note(Evidence.DISPROVED)
 
+    def note_obeyed(self, now_s: float) -> None:
+        """The battery runs as it was told, so it no longer overruns. Only a whole step ends its trial."""
+        if (
+            self._fault
+            and self._fault.condition is Condition.OVERRUN
+            and now_s > self.paused_until_s + SHOWN_S
+        ):
+            self._fault = None
+
     def update(self, now_s: float, findings: Iterable[Finding]) -> None:
         """Replace the conditions with a new sample's findings, and those that follow from the trust."""
         self.found = {each.condition: each for each in findings}

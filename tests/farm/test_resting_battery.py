@@ -1,0 +1,49 @@
+"""For how long a battery that is asked for little or nothing is said to ignore its commands."""
+
+import pytest
+
+from tests.farm.rig import CHEAP_FIRST, Rig
+from tests.farm.test_cross_check import spoilt
+from tests.farm.test_doubts import ramp
+
+
+async def shown(rig, seconds, load_kw):
+    """At each sample, whether the battery is said to ignore its commands."""
+    found = []
+    for _ in range(seconds // 3):
+        await rig.run(3, load_kw)
+        found.append("setpoint" in rig.program.loop.troubles)
+    return found
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    """A farm whose full battery carries any load, and so rests while there is none."""
+    spoilt(made := Rig(tmp_path))
+    made.load_kw, made.stored_kwh = 20.0, 200.0
+    await made.boot()
+    made.publish(allowance=0.0, prices=0.4 - CHEAP_FIRST)
+    return made
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+async def test_a_stall_is_not_shown_while_the_battery_rests_and_is_back_with_an_unanswered_command(
+    rig, is_mended
+):
+    await rig.run(60)
+    ramp(rig, 0)
+    rig.battery_kw = 0.0
+    assert all((await shown(rig, 300, 20))[-60:])
+    assert not any((await shown(rig, 300, 0))[-55:])
+    if is_mended:
+        ramp(rig, 100)
+    assert set((await shown(rig, 120, 20))[0 if is_mended else 10 :]) == {not is_mended}
+
+
+async def test_a_battery_that_ran_too_hard_is_shown_until_it_obeys_a_command_too_small_to_end_its_trial(rig):
+    await rig.run(60)
+    ramp(rig, 0)
+    assert all((await shown(rig, 150, 0))[-20:])
+    ramp(rig, 100)
+    assert all(await shown(rig, 300, 0)), "an idle battery shows nothing"
+    assert not any((await shown(rig, 60, 1))[-10:]) and rig.program.loop.battery.health.is_faulty
