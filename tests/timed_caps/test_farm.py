@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from lowmere.core.grid.tariff import SiteLimit
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
-from tests.open_bugs import still_open
 
 
-async def limited(folder, first, direction="export", shadow=False, can_curtail=True, lacks_timer=False):
+async def limited(
+    folder, first, direction="export", shadow=False, can_curtail=True, lacks_timer=False, export_share=None
+):
     """A farm with a limit of 10 kW for an hour from interval `first`, and what its inverter is sent."""
 
     async def limit_solar(limit_kw, fallback_kw, hold_s):
@@ -19,7 +20,7 @@ async def limited(folder, first, direction="export", shadow=False, can_curtail=T
 
     rig, sent = Rig(folder, shadow=shadow), []
     rig.can_curtail, rig.limit_solar = can_curtail, limit_solar
-    rig.lacks_solar_timer = lacks_timer
+    rig.lacks_solar_timer, rig.export_share = lacks_timer, export_share
     await rig.boot()
     rig.publish(1)
     client, own = (
@@ -44,10 +45,36 @@ async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path, ahe
     assert sent[-1][0] == math.inf and sent[-1][1] <= 10
 
 
-@still_open("it would then be held at that limit until it began")
-async def test_an_inverter_with_no_timer_falls_back_to_a_limit_that_begins_later(tmp_path):
-    _, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
-    assert sent[-1][1] <= 10
+async def test_an_inverter_with_no_timer_is_left_at_a_later_limit_when_its_controller_stops(tmp_path):
+    rig, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
+    assert sent[-1] == (math.inf, math.inf), "solar is not given up before it need be"
+    await rig.program.stop()
+    assert max(sent[-1]) <= 10 and rig.is_closed
+
+
+@pytest.mark.parametrize(
+    ("ahead", "lacks_timer", "is_fault"),
+    [(2, True, True), (90, True, True), (1, True, False), (2, False, False)],
+)
+async def test_a_later_limit_that_a_dead_computer_would_leave_unheld_is_a_fault_beforehand(
+    tmp_path, ahead, lacks_timer, is_fault
+):
+    """The stated limit L4."""
+    rig, sent = await limited(tmp_path, NOW + ahead, lacks_timer=lacks_timer)
+    assert ("limit" in rig.program._faults()) == (sent[-1][1] > 10) == is_fault
+
+
+async def test_so_is_a_later_cap_on_the_feeders_export_and_a_stop_leaves_the_inverter_under_it(tmp_path):
+    rig, sent = await limited(tmp_path, NOW - 8, lacks_timer=True, export_share=0.5)
+    assert "limit" not in rig.program._faults()
+    client = rig.program.round_client
+    client.hear(
+        NewRoundInputs(replace(client.machine.limits.outlook, export_caps=((NOW + 8, NOW + 9, 0),)), 3)
+    )
+    await rig.run(6)
+    assert sent[-1][1] > 0 and "limit" in rig.program._faults()
+    await rig.program.stop()
+    assert sent[-1] == (0, 0)
 
 
 async def test_a_farm_with_a_wrong_clock_keeps_to_its_lowest_limit_on_export(tmp_path):

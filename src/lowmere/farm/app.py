@@ -317,6 +317,11 @@ class FarmApp:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if why := self._why_no_limit_is_held():
             troubles["limit"] = f"nothing holds the network operator's limit for this farm, since {why}"
+        elif self.loop.has_cap_ahead_of_inverter:
+            troubles["limit"] = (
+                "the solar inverter has no revert timer, so it would pass a later cap on export "
+                "if this computer failed before then"
+            )
         if why := self._duplicates.trouble:
             troubles["duplicate"] = why
         if self.loop.recall_trouble:

@@ -112,6 +112,11 @@ class ControlLoop:
 
     async def stop(self) -> None:
         """Close the driver, which zeroes the battery. If it can't, the last command runs out by itself."""
+        if self.has_cap_ahead_of_inverter:
+            lowest_kw = self.battery.lowest_export_kw
+            last = BatteryCommand({}, solar_limit_kw=lowest_kw, solar_fallback_kw=lowest_kw)
+            for trouble in (await self._limit_solar(last)).values():
+                log.error("the solar inverter may pass a later cap: %s", trouble)
         try:
             await self._driver.close()
         except Exception as error:
@@ -151,6 +156,12 @@ class ControlLoop:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
+
+    @property
+    def has_cap_ahead_of_inverter(self) -> bool:
+        """Whether a later cap on export needs this program, since the inverter has no timer to go to it."""
+        is_untimed = self.battery.inverter.took_limit and self._driver.lacks_solar_timer
+        return is_untimed and self.battery.lowest_export_kw < self.command.solar_fallback_kw
 
     @property
     def load_kw(self) -> float | None:

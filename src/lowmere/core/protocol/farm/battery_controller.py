@@ -171,6 +171,12 @@ class BatteryController:
         return share.kw if share else None
 
     @property
+    def lowest_export_kw(self) -> float:
+        """What it may export with no lease under every cap that it has heard of, however far ahead."""
+        share = self._export_share(_ALL_TIME[1])
+        return share.kw if share else math.inf
+
+    @property
     def is_solar_asleep(self) -> bool:
         """Whether, under an export cap, only the night keeps it from showing that it curtails."""
         is_limited = self.can_curtail and not self.control_state["is_shadow"]
