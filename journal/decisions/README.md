@@ -21,6 +21,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
 - 2027-01-10: [Farms carry the replicas' shares of their pads](farms-carry-the-replicas-shares.md)
 - 2027-01-10: [Feeders that tick together, and fewer wake-ups for each](feeders-that-tick-together.md)
+- 2027-01-10: [Four wrong answers at a farm's devices](four-wrong-answers-at-a-farm.md)
 - 2027-01-10: [History leaves the store](history-leaves-the-store.md)
 - 2027-01-10: [A branch with no sum is held by its farms, each to a limit from their declared peaks](holding-a-branch-with-no-sum.md)
 - 2027-01-10: [Keys apart from data, with one StatefulSet for each replica](keys-apart-from-data-in-containers.md)

@@ -91,8 +91,11 @@ class Profiled(OnModbus):
         )
 
     def _obey(self, written):
+        switches = [s for s in self.profile.command if s.is_setting and isinstance(s.value, ByDirection)]
         held = {
-            step.value: self.held.get(step.address, 0) * (step.scale or 1) for step in self.profile.command
+            step.value: self.held.get(step.address, 0) * (step.scale or 1)
+            for step in self.profile.command
+            if step not in switches  # of charging from the grid, which select no mode and start nothing
         }
         powers = [step for step in self.profile.command if step.value == "power"]  # one for each phase
         self.set_kw = sum(self.held.get(step.address, 0) * step.scale / len(powers) for step in powers)
@@ -100,7 +103,9 @@ class Profiled(OnModbus):
             self.set_kw = {mode.charge: held["charge_power"], mode.discharge: -held["discharge_power"]}.get(
                 held[mode], 0.0
             )
-        is_start = isinstance(written.value, ByDirection) and not written.stops  # of a forced run
+        is_start = isinstance(written.value, ByDirection) and not (
+            written.stops or written in switches
+        )  # of a forced run
         is_setting = all(step.is_setting for step in self.profile.command if step.value == "hold_s")
         if written.value == "hold_s" or is_setting or is_start:
             self.until_s = self.rig.time_s + (self.profile.watchdog_s or held["hold_s"])

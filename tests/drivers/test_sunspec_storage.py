@@ -38,8 +38,8 @@ async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_the_
             assert farm.battery_kw == 0
 
 
-@still_open("`ChaGriSet` has no timeout, and a battery can't charge from the grid without it")
-async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_a_crash_in_mid_charge():
+@still_open("`ChaGriSet` has no timeout, and a computer with no power can't switch it off")
+async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_a_power_cut_in_mid_charge():
     with StorageFarm() as farm:
         farm.solar_kw = 0.0
         async with opened(farm.driver_table | {"has_watchdog": True}) as driver:

@@ -72,6 +72,16 @@ def run(config: FarmToml) -> None:
     os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
 
 
+@farm.command("stop-battery")
+def stop_battery(config: FarmToml) -> None:
+    """Undo what a crashed controller left: stop the battery, and switch off its charging from the grid."""
+    import uvloop
+
+    from lowmere.farm.after_a_crash import stop_battery
+
+    typer.echo(uvloop.run(stop_battery(config)))
+
+
 @farm.command("compile")
 def compile_code() -> None:
     """Compile the controller's code now, so that no start waits. Run it as whoever installed Lowmere."""

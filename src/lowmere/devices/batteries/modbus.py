@@ -236,6 +236,7 @@ class ModbusDriver:
 
     async def stop_battery(self) -> None:
         """Write a command of 0 kW, without its timeout. Each zero is tried, even if one before it fails."""
+        self._commanded = True
         errors: list[OSError] = []
         is_enabling = True  # A constant before the powers switches remote control on, which a restart undoes.
         async with self._modbus_lock:
