@@ -258,6 +258,46 @@ def test_a_sudden_cap_on_a_branchs_export_goes_by_what_its_farms_last_declared()
     assert 0 < export_kw(coop, range(2)) <= 700 - 400
 
 
+def pole_with_export_cap(cap_kw, count=3):
+    coop = TreeCoop(with_tree((Branch("pole", CAP_KW), count))).run()
+    coop.caps = [TemporaryCap(START, START + DAY, cap_kw, 0, branch_id="pole", direction="export")]
+    return coop
+
+
+def most_export_kw(coop, rows=range(3)):
+    return sum(min(export_kw(coop, [row]), 400) for row in rows)
+
+
+@pytest.mark.parametrize("change", ["set", "lowered", "joined", "another stops curtailing"])
+def test_a_farm_that_is_cut_off_before_it_hears_of_its_part_comes_off_its_branchs_export_cap(change):
+    coop, cap_kw = pole_with_export_cap(900.0, 2 if change == "joined" else 3), 900
+    if change != "set":
+        coop.run(hours=2)
+    if change == "lowered":
+        coop.caps = [replace(coop.caps[0], cap_kw=(cap_kw := 600))]
+    if change == "another stops curtailing":
+        coop.not_curtailing = {"01"}
+    coop.run(with_tree((Branch("pole", CAP_KW), 3)), hours=3, away=[2])
+    unlimited = [1] * bool(coop.not_curtailing)
+    assert export_kw(coop, [0]) > 0
+    assert most_export_kw(coop, {0, 1, 2} - {*unlimited}) + 400 * len(unlimited) <= cap_kw
+    (alarm,) = coop.result.alarms
+    assert alarm.text.startswith("on branch pole") and alarm.text.endswith("02")
+    coop.not_curtailing = set()
+    assert most_export_kw(coop.run(hours=3)) == pytest.approx(cap_kw) and not coop.result.alarms
+
+
+def test_a_sudden_cap_on_a_branchs_export_allows_for_a_farm_that_has_no_link():
+    coop = pole_with_export_cap(700.0)
+    coop.heard |= {row: coop.revised(away=[2]).for_farm(f"{row:02}") for row in range(2)}
+    assert 400 < most_export_kw(coop) <= 700
+
+
+def test_a_farm_that_is_cut_off_after_it_has_heard_of_its_part_costs_the_others_nothing():
+    coop = pole_with_export_cap(900.0).run(hours=2).run(hours=3, away=[2])
+    assert most_export_kw(coop) == pytest.approx(900) and not coop.result.alarms
+
+
 def test_no_farm_of_a_tree_reads_a_higher_export_share_than_it_was_dealt():
     feeder = with_tree((Branch("pole", 400.0, parent_id="spur"), 3), (Branch("spur", 1300.0), 9))
     coop = TreeCoop(replace(feeder, export_cap_kw=3000.0), solar_kw=steady_kw(5.0)).run(hours=3)

@@ -52,19 +52,20 @@ class TreeCoop(Coop):
     def run(self, feeder=None, hours=1, away=(), **faults):
         self.feeder = feeder or self.feeder
         for _ in range(hours):
-            self._opened = self.revised(self.now + 4)
+            self._opened = self.revised(self.now + 4, away=away)
             for row, site in enumerate(self.feeder.sites):
                 if row not in away:
                     self.heard[row] = self._opened.for_farm(site.site_id)
             super().run(away=away, **faults)
         return self
 
-    def revised(self, now=None, feeder=None):
+    def revised(self, now=None, feeder=None, away=()):
         """The owner's outlook under the present caps."""
         feeder, was, self.now = feeder or self.feeder, self.now, now or self.now
         outlook, self.now = with_other_caps(super().outlook, feeder, self.caps, self.now), was
         outlook = replace(outlook, branches=tuple((each.branch_id, each.cap_kw) for each in feeder.branches))
-        return for_farms(outlook, feeder, self.state)
+        connected = {site.site_id for row, site in enumerate(feeder.sites) if row not in away}
+        return for_farms(outlook, feeder, self.state, connected)
 
     @property
     def outlook(self):

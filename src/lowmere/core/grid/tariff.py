@@ -39,6 +39,11 @@ class SiteLimit(NamedTuple):
     branch_id: str = ""  # whose caps they are; empty for a site's own
     unlimited_kw: float = 0.0  # that comes off each cap first, for the sites that can't hold a part
 
+    @property
+    def net_spans(self) -> tuple[CapSpan, ...]:
+        """What is left of the caps, to be split into parts."""
+        return tuple((start, end, max(kw - self.unlimited_kw, 0.0)) for start, end, kw in self.spans)
+
 
 class ChargeLimit(NamedTuple):
     """The import cap of a branch that has no sum, as the highest draw that each farm's charging may cause.
@@ -135,9 +140,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
         """The limits that this farm holds by itself."""
         for limit in (each for each in self.site_limits or () if each.direction == direction):
             if (part := dict(limit.parts).get(site_id)) is not None:
-                yield from (
-                    (start, end, part * max(kw - limit.unlimited_kw, 0.0)) for start, end, kw in limit.spans
-                )
+                yield from ((start, end, part * kw) for start, end, kw in limit.net_spans)
 
     def site_limit_kw(self, site_id: str, direction: Direction, first: int, count: int) -> Floats:
         """A site's own limit in each of `count` intervals from `first`; infinity where it has none."""

@@ -9,36 +9,38 @@ The second fits while the others are at their bounds, so a farm still charges wh
 It charges from the grid only by a grant, and is signalled only while the limit that it has heard still holds.
 
 On export, a farm holds its part however long it is cut off. So a part falls at once, but rises only into what
-no farm can still hold. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
+no farm can still hold. One that can't curtail, or has no link and has not heard of a cap this low, comes off
+the cap first. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools, pack, slots_from, unpack
-from lowmere.core.grid.cap_schedule import CapSpan
-from lowmere.core.grid.site import DAY, Feeder
-from lowmere.core.grid.tariff import ChargeLimit, RoundInputs, SiteLimit
+from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw
+from lowmere.core.grid.site import DAY, Feeder, Site
+from lowmere.core.grid.tariff import LATER_HORIZON, ChargeLimit, RoundInputs, SiteLimit
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
-from lowmere.core.limits.export import unproved_by_branch_kw
 from lowmere.core.limits.export_parts import due_parts
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.limits.state import CheckState, load_state
+from lowmere.core.limits.state import CheckState, HeardCaps, load_state
 
 
-def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> RoundInputs:
-    """The operator's caps as farms are to hear them, given the check's state after the last round."""
+def for_farms(
+    outlook: RoundInputs, feeder: Feeder, merge_state: bytes, connected: Container[str]
+) -> RoundInputs:
+    """The operator's caps as farms are to hear them, given the check's state and who can hear them now."""
     if not feeder.branches:
         return outlook
     state, summed = load_state(merge_state), feeder.tree.summed
     return replace(
         outlook,
-        site_limits=tuple(_site_limits(outlook, feeder, state)) or UNSET,
+        site_limits=tuple(_site_limits(outlook, feeder, state, connected)) or UNSET,
         charge_limits=tuple(_charge_limits(outlook, feeder, state)) or UNSET,
         branches=tuple(each for each in outlook.branches if each[0] in summed),
         branch_caps=tuple(each for each in outlook.branch_caps if each[0] in summed),
@@ -47,15 +49,50 @@ def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes) -> Round
     )
 
 
-def _site_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[SiteLimit]:
-    """With no part above what its farm may hold, and less the farms that have not shown that they curtail."""
-    unproved_kw = unproved_by_branch_kw(feeder, state, outlook)
+def _site_limits(
+    outlook: RoundInputs, feeder: Feeder, state: CheckState, connected: Container[str]
+) -> Iterator[SiteLimit]:
+    """With no part above what its farm may hold, and less the farms that may hold none."""
+    curtailing = set(state.curtailing)
     for limit in outlook.site_limits or ():
         if name := limit.branch_id:
-            held = state.export_parts.get(name, {})
+            held, sites = state.export_parts.get(name, {}), feeder.sites_under(name)
             parts = tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in limit.parts)
-            limit = limit._replace(parts=parts, unlimited_kw=limit.unlimited_kw + unproved_kw[name])
+            limit, able = limit._replace(parts=parts), curtailing.intersection(dict(parts))
+            linked = {site_id for site_id in able if site_id in connected}
+            hoped = _held_by(limit, sites, linked | able.intersection(_holders(state, name)))
+            limit = _held_by(limit, sites, linked) if _is_news(hoped, state, outlook.now) else hoped
         yield limit
+
+
+def _held_by(limit: SiteLimit, sites: Iterable[Site], holders: Container[str]) -> SiteLimit:
+    """A branch's caps on export, less the connections of the farms with parts that are not among these."""
+    parts = dict(limit.parts)
+    others = (site for site in sites if site.site_id in parts and site.site_id not in holders)
+    return limit._replace(unlimited_kw=limit.unlimited_kw + sum(site.connection_kw[1] for site in others))
+
+
+def _holders(state: CheckState, branch_id: str) -> tuple[str, ...]:
+    return state.heard_exports.get(branch_id, HeardCaps()).holders
+
+
+def _is_news(limit: SiteLimit, state: CheckState, now: int) -> bool:
+    """Whether a branch's caps on export are, at any time to come, under those of the last round."""
+    both = limit.net_spans, state.heard_exports.get(limit.branch_id, HeardCaps()).spans
+    if both[0] == both[1]:
+        return False
+    now_kw, was_kw = (lowest_by_step_kw(spans, now, LATER_HORIZON) for spans in both)
+    return bool((now_kw < was_kw).any())
+
+
+def with_holders(state: CheckState, outlook: RoundInputs, holders: Container[str]) -> CheckState:
+    """The state once these farms have said that they hold their parts of a round's caps on export."""
+    heard = {}
+    for limit in (each for each in outlook.site_limits or () if each.branch_id):
+        earlier = set(() if _is_news(limit, state, outlook.now) else _holders(state, limit.branch_id))
+        own = tuple(site_id for site_id, _ in limit.parts if site_id in holders or site_id in earlier)
+        heard[limit.branch_id] = HeardCaps(limit.net_spans, own)
+    return replace(state, heard_exports=heard)
 
 
 def _charge_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iterator[ChargeLimit]:

@@ -31,7 +31,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
 from lowmere.core.limits.reserve import FarmBounds, summed_under
-from lowmere.core.limits.state import CheckState
+from lowmere.core.limits.state import CheckState, HeardCaps
 
 SHARED = 0.98  # of the cap. The rest is for farms' meters' errors, and the seconds that inverters take.
 AMPLE = 8.0  # times a farm's usual export: room that no weather fills
@@ -197,29 +197,21 @@ def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tu
     return tuple(found)
 
 
-def unproved_by_branch_kw(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> dict[str, float]:
-    """By branch with any cap on export: the connections of its farms that have yet to curtail."""
-    each_kw = _unproved_kw(feeder, state)
-    return {
-        name: sum(each_kw.get(site.site_id, 0.0) for site in feeder.sites_under(name))
-        for limit in outlook.site_limits or ()
-        if (name := limit.branch_id)
-    }
-
-
 def branch_export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tuple[Alarm, ...]:
     """Names the farms that hold no part, on the branch where they leave the least of its next day's cap."""
-    unproved_kw, left_kw, caps_kw = unproved_by_branch_kw(feeder, state, outlook), {}, {}
+    curtailing, found = set(state.curtailing), []
     for limit in (each for each in outlook.site_limits or () if each.branch_id):
         name, cap_kw = limit.branch_id, lowest_during(limit.spans, outlook.now, outlook.now + DAY)
-        unlimited_kw = unproved_kw[name] + replace(feeder, sites=feeder.sites_under(name)).uncurtailed_kw
-        if cap_kw < np.inf and (unproved_kw[name] or unlimited_kw > cap_kw):
-            left_kw[name], caps_kw[name] = cap_kw - unlimited_kw, cap_kw
-    if not left_kw:
+        holders = state.heard_exports.get(name, HeardCaps()).holders
+        known = replace(state, curtailing=tuple(curtailing.intersection(holders)))
+        own = replace(feeder, sites=feeder.sites_under(name))
+        unproved_kw = sum(_unproved_kw(own, known).values())
+        if cap_kw < np.inf and (unproved_kw or own.uncurtailed_kw > cap_kw):
+            found.append((cap_kw - unproved_kw - own.uncurtailed_kw, name, own, known, cap_kw))
+    if not found:
         return ()
-    name = min(left_kw, key=left_kw.__getitem__)
-    found = _not_curtailing(replace(feeder, sites=feeder.sites_under(name)), state, caps_kw[name])
-    return tuple(on_branch(name, alarm) for alarm in found)
+    _, name, own, known, cap_kw = min(found)
+    return tuple(on_branch(name, alarm) for alarm in _not_curtailing(own, known, cap_kw))
 
 
 def _held_needs(feeder: Feeder, state: CheckState, checked: Bools) -> Iterator[tuple[str, bytes]]:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
+from lowmere.core.grid.cap_schedule import CapSpan
 from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.limits.peaks import ALL_DAY, Declaration
@@ -29,6 +30,13 @@ class SectionSum(msgspec.Struct, frozen=True):
     farms_crc: int  # of their ids, their imports, and what each could export
     most_kw: bytes  # their mean load, with the reserve for all that the sum lacked
     usual_kw: bytes  # their usual peaks
+
+
+class HeardCaps(msgspec.Struct, frozen=True):
+    """A branch's caps on export in the last round, less what came off them first."""
+
+    spans: tuple[CapSpan, ...] = ()
+    holders: tuple[str, ...] = ()  # the farms that have surely heard of these, or of none higher
 
 
 class CheckState(msgspec.Struct, frozen=True):
@@ -62,6 +70,7 @@ class CheckState(msgspec.Struct, frozen=True):
     disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
     worst_days: dict[str, WorstDays] = {}  # as `last_sums`. An earlier release drops it, and reserves more.
     export_parts: dict[str, dict[str, float]] = {}  # by branch and farm: the most of its cap that it may hold
+    heard_exports: dict[str, HeardCaps] = {}  # by branch
     # By farm that has heard limits on its charging: the last round's, packed; or empty if it missed those.
     charge_limits: dict[str, bytes] = {}
     charge_limits_from: int = 0

@@ -11,6 +11,7 @@ from lowmere.core.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import slot_in_words
+from lowmere.core.limits.branch_parts import with_holders
 from lowmere.core.limits.check import CheckResult, after_gap, check_round
 from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.limits.gaps import BLOCKS, NO_GAPS, Gaps, by_slot
@@ -100,9 +101,10 @@ class CheckedMerge:
         known = replace(known, rule_state={} if earlier else kept).declaring(
             self._feeder, declared, outlook.now
         )
-        deaf = {i for i in outlook.farms_with_parts() & updates.keys() if not updates[i].holds_parts}
+        holders = {site_id for site_id, each in updates.items() if each.holds_parts}
+        deaf = outlook.farms_with_parts() - holders
         curtails = {i: each.curtails is True and i not in deaf for i, each in updates.items()}
-        known = known.with_curtailing(self._feeder, curtails)
+        known = with_holders(known.with_curtailing(self._feeder, curtails), outlook, holders)
         known = known.with_imports(self._feeder, {i: each.imports or 0 for i, each in updates.items()})
         wants_saving = not known_saving(known.saving, outlook)
         return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)

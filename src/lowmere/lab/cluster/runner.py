@@ -179,7 +179,7 @@ class Runner:
                 await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps, share_through))
                 outlook = outlook_at(first, feeder.cap_kw, (), caps)
                 outlooks[feeder.feeder_id] = for_farms(
-                    with_other_caps(outlook, feeder, caps, first), feeder, b""
+                    with_other_caps(outlook, feeder, caps, first), feeder, b"", ()
                 )
         await self._server.ask_hosts(lambda _: control.AwaitInputs(outlooks, wait_s))
 

@@ -133,7 +133,9 @@ class RoundMachine:
     def begin(self, round: int, outlook: RoundInputs, config: RoundConfig) -> None:
         """Note that the clock has reached `round`. An earlier round still running gets no version."""
         if round > self.round:
-            outlook = for_farms(outlook, config.feeder, self._publisher.trusted_state)
+            outlook = for_farms(
+                outlook, config.feeder, self._publisher.trusted_state, self.participants.present
+            )
             self._coming, self._revised = (round, outlook, config), None
 
     def counted(self, now: float, head: Head) -> None:
@@ -156,7 +158,7 @@ class RoundMachine:
         The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
         """
         was = self._revised[1] if self._revised else self._opened_outlook()
-        outlook = for_farms(outlook, feeder, self._publisher.trusted_state)
+        outlook = for_farms(outlook, feeder, self._publisher.trusted_state, self.participants.present)
         self._revised = feeder, outlook
         self._news.append(CapsInForce(feeder, outlook, self._opened_outlook()))
         if outlook != was:
