@@ -34,7 +34,7 @@ _DAYS_PER_WRITE = 100
 class Bootstrap(Struct, frozen=True):
     """What a new cluster starts with."""
 
-    FORMAT: ClassVar[int] = 4
+    FORMAT: ClassVar[int] = 5
 
     settings: Settings
     feeders: tuple[Feeder, ...]

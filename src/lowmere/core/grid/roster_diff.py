@@ -24,7 +24,7 @@ from lowmere.core.grid.site import UNSTATED_KW, Branch, Feeder, Site
 T = TypeVar("T", Feeder, Site)
 Action = Literal["add", "change", "move", "remove"]
 Kind = Literal["feeder", "branch", "farm", "holiday"]
-KEPT_BY_THE_CLUSTER = "least_noise_kw", "overruled"  # Fields of a roster that no file states.
+KEPT_BY_THE_CLUSTER = "least_noise_kw", "overruled", "kept_sections"  # No file states these fields.
 
 
 class Difference(Struct, frozen=True):

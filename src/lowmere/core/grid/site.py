@@ -138,7 +138,7 @@ class Branch(msgspec.Struct, frozen=True):
 class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
 
-    FORMAT: ClassVar[int] = 3
+    FORMAT: ClassVar[int] = 4
 
     feeder_id: str
     cap_kw: float
@@ -179,6 +179,8 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     guard: Guard = "connection"
     branches: tuple[Branch, ...] = ()  # sorted by branch_id
     export_cap_kw: Amount | None = None  # the most that it may export; None for no limit
+    # The farms that are not summed where a new roster would have them, each with its section's branch.
+    kept_sections: tuple[tuple[str, str], ...] = ()
 
     @property
     def has_two_meters(self) -> bool:
@@ -210,7 +212,10 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     def tree(self) -> Tree:
         """How its branches lie inside each other, and which have sums."""
         parents = {branch.branch_id: branch.parent_id for branch in self.branches}
-        return Tree(parents, [site.branch_id if site.branch_id in parents else HEAD for site in self.sites])
+        places = [site.branch_id if site.branch_id in parents else HEAD for site in self.sites]
+        kept = dict(self.kept_sections)
+        rows = {row: kept[site.site_id] for row, site in enumerate(self.sites) if site.site_id in kept}
+        return Tree(parents, places, rows)
 
     def sites_under(self, branch_id: str) -> tuple[Site, ...]:
         """The sites that a branch's caps cover, with those of the branches inside it."""

@@ -6,7 +6,8 @@ can't spare that, take in the smallest. So any difference of one sum's totals co
 
 A branch with a section wholly below it is *summed*, and only the MAX_SUMMED with the most farms may be. Any
 other is held with no sum. Sections follow the wiring and the roster alone, and never a cap or who is present,
-since each farm that moves shows a step.
+since each farm that moves shows a step. That is also why a roster that has changed may keep some farms where
+they were: see `section_moves.py`.
 """
 
 from collections import Counter
@@ -28,14 +29,14 @@ def path_of(parents: Mapping[str, str], branch_id: str) -> tuple[str, ...]:
 class Tree:
     """The branches' paths to the head, and which of them are summed."""
 
-    def __init__(self, parents: Mapping[str, str], places: Sequence[str]) -> None:
-        """`parents` is by branch, and `places` has each site's innermost branch."""
+    def __init__(self, parents: Mapping[str, str], places: Sequence[str], kept: Mapping[int, str]) -> None:
+        """`parents` is by branch. By site, `places` has the innermost branch, and `kept` any other section."""
         self._paths = {name: path_of(parents, name) for name in (HEAD, *parents)}
         downwards = sorted(parents, key=lambda name: (len(self._paths[name]), name))
         pools, under = Counter(places), Counter(name for place in places for name in self._paths[place])
-        largest, sizes = sorted(downwards, key=under.__getitem__, reverse=True)[:MAX_SUMMED], {}
+        self.largest, sizes = set(sorted(downwards, key=under.__getitem__, reverse=True)[:MAX_SUMMED]), {}
         for name in reversed(downwards):
-            if name in largest and pools[name] >= LEAST_SECTION:
+            if name in self.largest and pools[name] >= LEAST_SECTION:
                 sizes[name] = pools[name]
             else:
                 pools[parents[name]] += pools[name]
@@ -44,6 +45,9 @@ class Tree:
         for row, home in enumerate(homes if lent.total() else ()):
             if lent[home]:
                 homes[row], lent[home] = HEAD, lent[home] - 1
+        for row, home in kept.items():
+            homes[row] = home if home in (HEAD, *self._paths[places[row]]) else homes[row]
+        self.homes = tuple(homes)  # by site: the branch whose section it is in
         summed = {name for home in set(homes) for name in self._paths[home]}
         self.summed = tuple(name for name in downwards if name in summed)  # parents first
         self._numbers = {name: number for number, name in enumerate((HEAD, *self.summed))}

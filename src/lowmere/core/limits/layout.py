@@ -25,8 +25,8 @@ def tree_problem(feeder: Feeder) -> tuple[str, str] | None:
 
 def is_flat(feeder: Feeder) -> bool:
     """Whether the last release can hold its branches: all summed, none inside another, and none on export."""
-    homes = [(HEAD, *feeder.tree.summed)[section] for section in feeder.tree.sections]
-    is_summed = len(feeder.branches) <= MAX_SUMMED and homes == [site.branch_id for site in feeder.sites]
+    places = tuple(site.branch_id for site in feeder.sites)
+    is_summed = len(feeder.branches) <= MAX_SUMMED and feeder.tree.homes == places
     return is_summed and all(not each.parent_id and each.export_cap_kw is None for each in feeder.branches)
 
 

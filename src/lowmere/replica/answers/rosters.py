@@ -32,7 +32,7 @@ class NewRoster(Struct, frozen=True, forbid_unknown_fields=True):
     """What one feeder's roster is to be."""
 
     feeder_id: str
-    roster: Feeder | None  # None removes the feeder. Its `least_noise_kw` and `overruled` are not read.
+    roster: Feeder | None  # None removes the feeder. The fields that no file states are not read.
     replaces: str = ""  # the digest of its present roster; empty for a new feeder
 
 

@@ -78,7 +78,7 @@ async def set_branch(call: RequestContext, feeder_id: str, body: BranchChange, i
     feeder, branch = _with_branch(was, body)
     leaving, change = _departures(was, feeder, body), await change_to(call, register, feeder)
     refuse_doubts(branch_doubts(feeder, branch), insist)
-    consequence = change.fallback
+    feeder, consequence = change.after.feeder, change.fallback
     if was.has_two_meters and not feeder.has_two_meters:
         consequence += " The farms' live sum now steers the feeder, and its meters only check that."
     words = f"a cap of {body.cap_kw:g} kW and {len(feeder.sites_under(name))} site(s)"

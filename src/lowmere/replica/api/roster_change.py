@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from lowmere.core.grid.section_moves import with_kept_sections
 from lowmere.core.grid.site import Feeder, Site
 from lowmere.core.limits.layout import unsummed_warning
 from lowmere.core.protocol.caps import TemporaryCap, target_problem
@@ -109,7 +110,8 @@ def checked(
     )
     if problem := misfit(before, after, now_s, rounding):
         raise Misfit(problem)
-    return after
+    feeder = with_kept_sections(was, after.feeder, set(filter(before.has_a_controller, before.sites)))
+    return Register(feeder, after.enrolments, after.revisions)
 
 
 def must_stay_installed(register: Register, site: Site) -> None:
