@@ -12,6 +12,7 @@ from lowmere.core.grid.site import Battery, Branch, Feeder, Site
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.api.caps import caps_in
 from lowmere.replica.openadr import stored_caps, timeline
+from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
 from lowmere.store.client import Get, Put
@@ -104,6 +105,48 @@ async def test_a_limit_that_cannot_be_held_is_named_and_not_stored(body, how, wo
     async with linked(**how) as link:
         assert words in (await link.poll(body))[0]
         assert not await link.caps() and not await link.caps("south")
+
+
+def reporting(link, software, *faults):
+    groups = [ReportGroup(Report(software, faults), ("north-2",))]
+    link.store.put(layout.FeederKeys("north").reports, encode(groups))
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "report", "words"),
+    [
+        ("north-2", IMPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
+        ("north-2", EXPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
+        ("north/mill", EXPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
+        ("north", EXPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
+        ("north-2", IMPORT, ["0.7.0", "limit"], "north-2 reports that it can't hold"),
+        ("north-1", IMPORT, ["0.6.0"], ""),
+        ("north/mill", IMPORT, ["0.6.0"], ""),
+        ("north", IMPORT, ["0.6.0"], ""),
+    ],
+)
+async def test_a_limit_that_a_farm_will_not_hold_is_stored_but_opted_out_of_until_it_will(
+    name, kind, report, words
+):
+    async def answer(_, is_kept):
+        answers.extend(is_kept.values())
+
+    async with linked() as link:
+        link.follower._ven.answer, answers, body = answer, [], event([20], kind=kind, targets=[name])
+        reporting(link, *report)
+        assert [words in each for each in await link.poll(body)] == [True] * bool(words)
+        assert len(await link.caps()) == 1
+        reporting(link, "0.7.0")
+        assert not await link.poll(body) and answers == [not words, True]
+
+
+@pytest.mark.parametrize("name", ["north-0", "north/mill", "north"])
+async def test_a_limit_on_export_is_opted_out_of_if_sites_that_cannot_curtail_can_pass_it(name):
+    sites = replace(NORTH.sites[0], curtails=False), *NORTH.sites[1:]
+    async with linked([replace(NORTH, sites=sites)]) as link:
+        assert not await link.poll(event([30], kind=EXPORT, targets=[name]))
+        assert "may export 30 kW" in (await link.poll(event([30], [29], kind=EXPORT, targets=[name])))[0]
+        assert await link.caps()
 
 
 async def test_a_default_holds_before_and_after_an_envelope_with_no_further_word_from_the_server():

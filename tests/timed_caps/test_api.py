@@ -115,6 +115,14 @@ async def test_one_cap_that_cannot_be_held_stores_none_of_a_load(cap, words):
     assert not await caps_of(call)
 
 
+async def test_a_cap_that_was_insisted_on_is_listed_as_not_held_until_its_farm_is_upgraded():
+    call = await coop()
+    for version, words in ("0.6.0", f"{IDS[2]} runs Lowmere 0.6.0"), ("0.7.0", ""):
+        call.client.put(KEYS.reports, encode([ReportGroup(Report(version, ()), (IDS[2],))]))
+        await load_caps(call, "feeder", [NewTemporaryCap(5, site_id=each) for each in IDS[2:4]], insist=True)
+        assert [cap.unheld.partition(",")[0] for cap in await list_caps(call, "feeder")] == [words, ""]
+
+
 async def test_a_feeder_with_no_export_cap_is_told_to_set_one_but_its_sites_need_none():
     call = await coop(replace(ROSTER, export_cap_kw=None))
     with pytest.raises(UserError, match="set-export-cap"):

@@ -81,6 +81,7 @@ def _listed(cap: dict[str, Any]) -> str:
         + (f"  OpenADR event {cap['event_id']}" if cap["event_id"] else "")
         + (f"  on branch {cap['branch_id']}" if cap["branch_id"] else "")
         + (f"  on site {cap['site_id']}" if cap.get("site_id") else "")
+        + (f"  NOT HELD: {cap['unheld']}" if cap.get("unheld") else "")
     ]
     for each in schedule["periods"] if schedule else ():
         days, months = (" ".join(map(str, each.get(key) or ())) for key in ("days", "months"))

@@ -87,6 +87,7 @@ WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
 PROGRESS = ROOT + "progress/"
+REPORTS = ROOT + "reports/"
 REPORT_COUNTS = ROOT + "report-counts/"
 LIVE = ROOT + "live/"
 OPENADR_TURN = ROOT + "openadr/turn"
@@ -178,7 +179,7 @@ class FeederKeys:
         self.owner = OWNERS + name
         self.progress = PROGRESS + name
         self.roll = f"{ROOT}roll/{name}"
-        self.reports = f"{ROOT}reports/{name}"
+        self.reports = REPORTS + name
         self.report_counts = REPORT_COUNTS + name
         self.live = LIVE + name
         self.absences = ABSENCES + name

@@ -1,5 +1,6 @@
 """The public figures of farms and feeders: batteries, connections, shares and caps."""
 
+from collections.abc import Iterable
 from functools import cached_property
 from itertools import compress
 from typing import Annotated, ClassVar, Literal
@@ -112,6 +113,11 @@ def stricter_of(listed: Site, installed: Site) -> Site:
 def is_refitted(was: Site, now: Site) -> bool:
     """Whether anything but the share and the tariff differs."""
     return msgspec.structs.replace(now, tariff_id=was.tariff_id, share_kw=was.share_kw) != was
+
+
+def uncurtailed_kw(sites: Iterable[Site]) -> float:
+    """The summed export connections of those that are listed with nothing to limit their solar."""
+    return sum(site.connection_kw[1] for site in sites if not (site.installed and site.curtails))
 
 
 def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
@@ -279,8 +285,8 @@ class Feeder(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
 
     @property
     def uncurtailed_kw(self) -> float:
-        """The summed export connections of the sites that are listed with nothing to limit their solar."""
-        return sum(site.connection_kw[1] for site in self.sites if not (site.installed and site.curtails))
+        """That of all its sites."""
+        return uncurtailed_kw(self.sites)
 
     @cached_property
     def uninstalled_kw(self) -> float:

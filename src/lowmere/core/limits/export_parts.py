@@ -2,16 +2,14 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from lowmere.core.grid.cap_schedule import CapSpan
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import Feeder, uncurtailed_kw
 from lowmere.core.grid.tariff import SiteLimit
 
 
 def export_limit(feeder: Feeder, branch_id: str, spans: Sequence[CapSpan]) -> SiteLimit:
     """A branch's caps on export, less what nothing can limit, in the parts that its farms are due."""
-    unlimited_kw = replace(feeder, sites=feeder.sites_under(branch_id)).uncurtailed_kw
+    unlimited_kw = uncurtailed_kw(feeder.sites_under(branch_id))
     return SiteLimit(
         tuple(due_parts(feeder, branch_id).items()), "export", tuple(spans), branch_id, unlimited_kw
     )

@@ -20,3 +20,4 @@ class ListedCap(Struct, frozen=True):
     direction: Direction = "import"
     schedule: CapSchedule | None = None  # If it has one, `cap_kw` is the lowest in that.
     steps_kw: tuple[float | None, ...] = ()  # So it is if it has a figure for each 5 minutes. None is no cap.
+    unheld: str = ""  # why the farms under it may not keep to it; empty if they will

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 from datetime import UTC, datetime
+from functools import cache, partial
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
+from lowmere.replica.api.cap_holders import holders_of, unable_farms
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
@@ -55,7 +57,14 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     caps = (cap for cap in caps_in(stored, now) if cap.steps.stop > step)
     # An event's limit is stored even if it is over the usual cap, in case that is raised.
     caps = (cap for cap in caps if not cap.event_id or _may_bind(cap, feeder))
-    return [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
+    listed = [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
+    holders = cache(
+        partial(holders_of, feeder, unable=unable_farms(await read_reports(call.client, feeder_id)))
+    )
+    return [
+        replace(cap, unheld=holders(cap.branch_id, cap.site_id).why_unheld(cap.direction, cap.cap_kw))
+        for cap in listed
+    ]
 
 
 def _may_bind(cap: TemporaryCap, feeder: Feeder) -> bool:
@@ -101,14 +110,12 @@ async def _add(
     feeder, now_s = decode(roster.value, Feeder), call.clock.now_s()
     _refuse_too_many(sum(len(each.caps_kw) for each in asked))
     new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
-    software = {}
+    unable = {}
     if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
         if not await is_upgraded(call.client):
             raise Conflict("caps on export, on one site or by a schedule need every replica to be upgraded")
-        software = {
-            name: each.software for name, each in (await read_reports(call.client, feeder_id)).items()
-        }
-    refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, software)), insist)
+        unable = unable_farms(await read_reports(call.client, feeder_id))
+    refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, unable)), insist)
 
     before = caps_in(stored, now := new[0].announced)
     if is_load:

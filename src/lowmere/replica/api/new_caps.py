@@ -1,7 +1,6 @@
 """An operator's request for a temporary cap, and the checks that it must pass."""
 
 import math
-import re
 from collections.abc import Iterator, Mapping
 from datetime import datetime
 from typing import Annotated
@@ -11,17 +10,18 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.plausibility import Doubt, temporary_cap_doubts
-from lowmere.core.grid.site import Feeder, Site
+from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import CAP_STEP_S
 from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.errors import UserError
+from lowmere.replica.api.cap_holders import holders_of
 from lowmere.replica.api.routes import NotFound
+from lowmere.replica.owner.status_records.farm_reports import Report
 from lowmere.runtime.clock import INTERVAL_S
 
 Time = Annotated[datetime, Meta(tz=True)]
 LEAST_CAP_KW = 1.0  # A cap of 0 on summed import is taken as this, since shares and signals are parts of it.
 LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in UTC.
-_BEFORE_SITE_LIMITS = re.compile(r"0\.[0-6]\b")  # Lowmere's versions
 
 
 class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
@@ -84,27 +84,11 @@ def _refuse_unless_lower(cap: TemporaryCap, feeder: Feeder) -> None:
         )
 
 
-def doubts(new: NewTemporaryCap, feeder: Feeder, software: Mapping[str, str]) -> Iterator[Doubt]:
-    """Figures in a wrong unit, and farms that can't hold the cap. `software` is each farm's version."""
+def doubts(new: NewTemporaryCap, feeder: Feeder, unable: Mapping[str, Report]) -> Iterator[Doubt]:
+    """Figures in a wrong unit, and farms that can't hold the cap."""
     usual_kw = usual_cap_kw(feeder, new.direction, new.branch_id, new.site_id)
     for cap_kw in dict.fromkeys([min(new.caps_kw), max(new.caps_kw)] if usual_kw else []):
         yield from temporary_cap_doubts(cap_kw, usual_kw)
-    if not (sites := _held_by(new, feeder)):
-        return
-    field = "site_id" if new.site_id else "branch_id" if new.branch_id else "cap_kw"
-    if new.direction == "import" and not sites[0].installed:
-        yield Doubt(field, f"{new.site_id} has no controller yet, so nothing holds its limit.")
-    if new.direction == "export" and (kw := replace(feeder, sites=sites).uncurtailed_kw) > min(new.caps_kw):
-        sentence = f"sites that are listed as not curtailing, or not installed, may export {kw:g} kW there."
-        yield Doubt(field, sentence)
-    for site in sites:
-        if _BEFORE_SITE_LIMITS.match(version := software.get(site.site_id, "")):
-            yield Doubt(field, f"{site.site_id} runs Lowmere {version}, and holds this only once upgraded.")
-            return
-
-
-def _held_by(new: NewTemporaryCap, feeder: Feeder) -> tuple[Site, ...]:
-    """The sites that must hold the cap by themselves, at least while they have no signal."""
-    if new.site_id:
-        return tuple(site for site in feeder.sites if site.site_id == new.site_id)
-    return feeder.sites_under(new.branch_id) if new.direction == "export" else ()
+    holders = holders_of(feeder, new.branch_id, new.site_id, unable)
+    if sentence := holders.why_unheld(new.direction, min(new.caps_kw)):
+        yield Doubt("site_id" if new.site_id else "branch_id" if new.branch_id else "cap_kw", sentence)

@@ -115,7 +115,9 @@ def reading_of(
                     continue
                 found, flaw = _spans(limits, request.value_field, place, config)
                 spans[place, first.direction, first.is_default, until_s] += found
-                bad_value = bad_value or flaw
+                bad_value, lowest_kw = bad_value or flaw, min((kw for *_, kw in found), default=None)
+                if lowest_kw is not None:  # It is stored all the same, since most of it may be held.
+                    problem = problem or place.holders.why_unheld(first.direction, lowest_kw).rstrip(".")
     except (Unusable, msgspec.ValidationError) as error:
         return Reading([], str(error).replace("`$.", "`"), is_read=False)
     series = [

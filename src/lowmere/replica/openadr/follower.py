@@ -15,8 +15,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Feeder
-from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.errors import UserError
+from lowmere.replica.api.cap_holders import unable_farms
 from lowmere.replica.api.caps import caps_in
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.api.routes import Transaction
@@ -25,6 +26,7 @@ from lowmere.replica.monitoring.openadr import OpenAdrLink
 from lowmere.replica.openadr.events import EventList, ServerFailure
 from lowmere.replica.openadr.stored_caps import EventReader, Overtaken, batches, store_event_caps
 from lowmere.replica.openadr.targets import Network, Place, places_of
+from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup, by_farm
 from lowmere.replica.ownership.heartbeat import check_clock
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
@@ -32,6 +34,7 @@ from lowmere.store.client import (
     Client,
     Delete,
     Get,
+    Item,
     Put,
     RevisionIs,
     StoreUnavailable,
@@ -87,7 +90,11 @@ class _Follower:
         self._config, self._openadr, self._client, self._clock = config, openadr, client, clock
         self._name, self._ven = config.member.name, _connect(openadr, clock)
         self._seen_revision, self._seen_s = 0, time.monotonic()  # of the turn, and when it changed
-        self._rosters = Table(layout.ROSTERS, lambda item: places_of(decode(item.value, Feeder)))
+        self._rosters, self._unable = (
+            Table(layout.ROSTERS, self._places_in),
+            Table(layout.REPORTS, _unable_in),
+        )
+        self._known_unable: dict[str, dict[str, Report]] = {}  # by feeder, as the rosters' places have them
         self._caps = Table(layout.CAPS, lambda item: caps_in([item], 0))
         self._network: tuple[list[tuple[Place, ...]], Network] = [], Network((), openadr.resources)
         self._reader = EventReader(openadr)
@@ -187,9 +194,22 @@ class _Follower:
     async def _read_network(self) -> Network:
         """The feeders, branches and sites. Rosters are large, so only those that have changed are read."""
         (sizes,) = await self._client.read(Get(layout.FEEDERS))
+        await refresh(self._client, self._unable)
+        if (unable := {name: own for name, own in self._unable.rows.items() if own}) != self._known_unable:
+            self._known_unable = unable
+            self._rosters.forget()
         await refresh(self._client, self._rosters)
         rows = self._rosters.rows
         places = [rows[each] for each in value_of(sizes, dict[str, int], {}) if each in rows]
         if places != self._network[0]:
             self._network = places, Network((each for own in places for each in own), self._openadr.resources)
         return self._network[1]
+
+    def _places_in(self, item: Item) -> tuple[Place, ...]:
+        return places_of(decode(item.value, Feeder), self._known_unable.get(layout.feeder_of(item.key)))
+
+
+def _unable_in(item: Item) -> dict[str, Report]:
+    with contextlib.suppress(Malformed):  # No record of the moment may stop caps from being stored.
+        return unable_farms(by_farm(decode(item.value, list[ReportGroup])))
+    return {}

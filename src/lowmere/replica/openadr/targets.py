@@ -7,6 +7,8 @@ from typing import NamedTuple
 from lowmere.core.grid.cap_schedule import Direction
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.caps import usual_cap_kw
+from lowmere.replica.api.cap_holders import Holders, holders_of
+from lowmere.replica.owner.status_records.farm_reports import Report
 
 
 class Place(NamedTuple):
@@ -18,6 +20,7 @@ class Place(NamedTuple):
     import_kw: float
     export_kw: float | None  # None for a feeder with no export cap. Elsewhere connections stand in for one.
     is_installed: bool = True  # False for a site that has no controller
+    holders: Holders = Holders()
 
     @property
     def name(self) -> str:
@@ -34,16 +37,21 @@ class Place(NamedTuple):
         return self.import_kw if direction == "import" else self.export_kw
 
 
-def places_of(feeder: Feeder) -> tuple[Place, ...]:
-    """The feeder, its branches and its sites."""
-    name = feeder.feeder_id
+def places_of(feeder: Feeder, unable: Mapping[str, Report] | None = None) -> tuple[Place, ...]:
+    """The feeder, its branches and its sites. `unable` is as from `unable_farms`."""
+    name, unable = feeder.feeder_id, unable or {}
+    caps_kw = {"": (feeder.cap_kw, feeder.export_cap_kw)} | {
+        each.branch_id: (each.cap_kw, usual_cap_kw(feeder, "export", each.branch_id, ""))
+        for each in feeder.branches
+    }
     return (
-        Place(name, "", "", feeder.cap_kw, feeder.export_cap_kw),
+        *(Place(name, at, "", *kw, True, holders_of(feeder, at, "", unable)) for at, kw in caps_kw.items()),
         *(
-            Place(name, each.branch_id, "", each.cap_kw, usual_cap_kw(feeder, "export", each.branch_id, ""))
-            for each in feeder.branches
+            Place(
+                name, "", each.site_id, *each.connection_kw, each.installed, Holders.of([each], unable, True)
+            )
+            for each in feeder.sites
         ),
-        *(Place(name, "", each.site_id, *each.connection_kw, each.installed) for each in feeder.sites),
     )
 
 

@@ -14,12 +14,13 @@ let listed = ""; // the ids of the caps in the list
 let latest = null; // {view, now_s}
 let feederId = null; // that the dialog was opened for, whatever the page has shown since
 
-export const capInWords = ({ cap_kw, start, end, event_id, branch_id, site_id, direction, schedule, steps_kw }, now_s) =>
+export const capInWords = ({ cap_kw, start, end, event_id, branch_id, site_id, direction, schedule, steps_kw, unheld }, now_s) =>
   `${event_id ? `Network operator's ${direction === "export" ? "export " : ""}cap` : direction === "export" ? "Export cap" : "Cap"} of ${kw(cap_kw)}` +
   (schedule ? " or more, by a schedule," : steps_kw?.length ? " or more, in steps of 5 minutes," : "") +
   (branch_id ? ` on branch ${branch_id}` : site_id ? ` on site ${site_id}` : "") +
   (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
-  ` until ${end ? `${dayAndClock(unixOf(end))} ${zone}` : "cancelled"}`;
+  ` until ${end ? `${dayAndClock(unixOf(end))} ${zone}` : "cancelled"}` +
+  (unheld ? ` (not held: ${unheld.replace(/\.$/, "")})` : "");
 
 /** Whether it is on the whole feeder's import, and has no schedule. */
 export const isPlain = ({ branch_id, site_id, direction, schedule }) => !(branch_id || site_id || schedule) && direction !== "export";

@@ -41,7 +41,11 @@ class ReportGroup(Struct, frozen=True):
 
 async def read_reports(client: Client, feeder_id: str) -> dict[str, Report]:
     """Each farm's last report, by its id."""
-    groups = await read_record(client, FeederKeys(feeder_id).reports, list[ReportGroup]) or []
+    return by_farm(await read_record(client, FeederKeys(feeder_id).reports, list[ReportGroup]) or [])
+
+
+def by_farm(groups: list[ReportGroup]) -> dict[str, Report]:
+    """A feeder's stored reports, by each farm's id."""
     return {site_id: group.report for group in groups for site_id in group.site_ids}
 
 
