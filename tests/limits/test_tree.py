@@ -23,7 +23,6 @@ from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.noise import noise_on
 from tests.limits.coop import CAP_KW, FEEDER, START, changed, steady_kw
 from tests.limits.trees import TreeCoop, random_tree, with_tree
-from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 GUARD_KW = 400

@@ -26,6 +26,7 @@ from lowmere.core.grid.tariff import LATER_HORIZON, ChargeLimit, RoundInputs, Si
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
 from lowmere.core.limits.export_parts import due_parts
+from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState, HeardCaps, load_state
@@ -112,7 +113,9 @@ def _charge_limits(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> I
         members = [rows[site_id] for site_id in ids]
         bound_kw, kwh = bounds_kw[members], farms.battery_kwh[members]
         one_kw = (farms.import_kw[members] - bound_kw).max(initial=0)
-        reserved_kw = float(bound_kw.sum() + one_kw + own.uninstalled_kw)
+        overrun_s = np.array([site.overrun_s for site in own.installed_sites])
+        overrun_kw = overrun_reserve_kw(farms.battery_kw[members], overrun_s, branch.cap_kw)
+        reserved_kw = float(bound_kw.sum() + one_kw + own.uninstalled_kw + overrun_kw)
         yield ChargeLimit(
             name,
             feeder.tree.nearest_summed(name),

@@ -17,11 +17,11 @@ from msgspec import Struct
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
+from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
-from lowmere.core.live.ledger import overrun_reserve_kw
 from lowmere.core.live.means import NOISE_SIGMAS
 from lowmere.core.live.meters import METERS_NEEDED, FeederMeters, MeterReading
 from lowmere.core.live.record import ConstraintState, LoopState, Sent

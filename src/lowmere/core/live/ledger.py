@@ -5,29 +5,18 @@ import numpy as np
 
 from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.site import MAX_RESPONSE_S
-from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.secagg.live.values import LATE_TICKS, NOT_COUNTED, TICK_S, Quantity, SumReading
 
 GRANT_LIFE_S = 30.0  # from a signal's issue, until no command that is sent rests on it (P8)
 OVERLAP_S = 3.0  # for which the last owner may still send, on its last proof from the store
 SAMPLE_AGE_S = 3.0  # of the sample that a farm reports in a tick
 MOST_RISE = 2.0  # times its kW: a battery can go from full discharge to full charge
-LARGEST_STEP = 0.6  # of the cap: the step in load that must be held at any moment (L2)
 _KEPT = int((MAX_RESPONSE_S + GRANT_LIFE_S) / 2)  # increments: signals that give one are over 2 s apart
 
 
 def rounding_s(now_s: float, taken_s: float) -> float:
     """What a signal adds to a reading's age. Both ends count increments from that much earlier."""
     return (taken_s - now_s) % 1
-
-
-def overrun_reserve_kw(battery_kw: Floats, overrun_s: Floats, cap_kw: float) -> float:
-    """What to keep free of an interval's mean, for batteries that no cut can stop until their timeouts.
-
-    Their controllers may all die as load steps up, too late in the interval for any of it to be given back.
-    """
-    most_kw_s = LARGEST_STEP * cap_kw * float(overrun_s.max(initial=0))
-    return min(float(battery_kw @ overrun_s), most_kw_s) / INTERVAL_S
 
 
 class Ledger:

@@ -9,6 +9,8 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+
 from lowmere.core.control.battery_response import BatteryResponse
 from lowmere.core.control.checks import DeviceChecks
 from lowmere.core.control.decide import Decision, Lease, decide
@@ -19,11 +21,13 @@ from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRati
 from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
 from lowmere.core.control.tracking import DEMAND, SOLAR, copy_of, highest_load_kw, new_states
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw, time_of_step
+from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw, lowest_during, time_of_step
 from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.grid.site import Site
+from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
+from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.curtailment import (
@@ -90,7 +94,7 @@ class BatteryController:
         self.inverter = InverterWatch()
         # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
         self._during: tuple[float, float] = 0, 1
-        self._knows_time = True
+        self._knows_time, self._now_s = True, 0.0  # as of the last turn
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -193,6 +197,9 @@ class BatteryController:
         if (heard := self._limits.outlook) and heard.site_limits:
             spans = heard.site_spans(self.site.site_id, "import")
             inputs = inputs._replace(bounds=_under_own_limit(inputs.bounds, spans, *self._during))
+        if heard and self.site.overrun_s:
+            start = max(self._now_s / INTERVAL_S, self._during[0])
+            inputs = inputs._replace(bounds=_with_room_to_run_on(inputs.bounds, self.site, heard, start))
         if self.can_curtail and inputs.targets.export_price < 0 and not self.control_state["is_shadow"]:
             inputs = inputs._replace(bounds=inputs.bounds._replace(export_costs=float(self.site.curtails)))
         if not (share := self._export_share()):
@@ -218,7 +225,7 @@ class BatteryController:
         """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
         sample = read if isinstance(read, Sample) else Sample.of(read, moment.uptime_s)
         step, self._knows_time = int(moment.now_s // CAP_STEP_S), not clock_trouble
-        self._during = time_of_step(step), time_of_step(step + 1)
+        self._during, self._now_s = (time_of_step(step), time_of_step(step + 1)), moment.now_s
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
         if later := self._export_share(UNTIMED_INTERVALS if self.lacks_solar_timer else _ALL_TIME[1]):
@@ -326,6 +333,22 @@ def _under_own_limit(bounds: Bounds, spans: Iterable[CapSpan], start: float, end
         import_kw=min(bounds.import_kw, own_kw),
         site_limit_kw=own_kw,
         measured_kw=min(bounds.measured_kw, own_kw),
+    )
+
+
+def _with_room_to_run_on(bounds: Bounds, site: Site, heard: RoundInputs, start: float) -> Bounds:
+    """The bounds on charging, for a battery that runs on until its timeout if its controller dies at `start`.
+
+    The farm's limits hold from that much earlier, and the site's own keeps the room that a feeder would.
+    """
+    end = start + (site.timeout_s or 0.0) / INTERVAL_S
+    own_kw = lowest_during(heard.site_spans(site.site_id, "import"), start, end)
+    own_kw -= overrun_reserve_kw(np.array([site.battery.kw]), np.array([site.overrun_s]), own_kw)
+    most_kw = min(own_kw, float(local.charge_limit_kw(site, heard, int(end), 1)[0]))
+    return bounds._replace(
+        allowance_kw=min(bounds.allowance_kw, most_kw),
+        award_kw=min(bounds.award_kw, most_kw),
+        measured_kw=min(bounds.measured_kw, most_kw),
     )
 
 
