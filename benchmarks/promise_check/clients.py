@@ -178,7 +178,7 @@ class Clients:
         await self.cancel_caps(who, "south")
 
     async def cap_north(self, who: str, rng: random.Random) -> None:
-        await self.add_cap(who, "north", self.unique(0.8 * self._coop.cap_kw, 1e-2))
+        await self.add_cap(who, "north", self.unique(0.8 * self._coop.cap_kw + 90, -1e-2))  # ever lower
         await asyncio.sleep(rng.uniform(1, 5) * self._coop.round_s)
         await self.cancel_caps(who, "north")
 

@@ -43,14 +43,10 @@ async def backup_of(call) -> Backup:
     return Backup("test", NOW_S - 86400, await read_store(call.client))
 
 
-@pytest.mark.parametrize("is_for_good", [False, True])
-async def test_a_cap_sends_farms_to_their_shares_through_a_round_that_was_opened_early(is_for_good):
+async def test_a_lower_usual_cap_sends_farms_to_their_shares_through_a_round_that_was_opened_early():
     call = await founded()
     call.client.put(KEYS.tip, encode(Tip(round=10, decided_round=10)))
-    if is_for_good:
-        done = await set_nominal_cap(call, "feeder", NewCap(500))
-    else:
-        done = await add_cap(call, "feeder", NewTemporaryCap(500))
+    done = await set_nominal_cap(call, "feeder", NewCap(500))
     assert (await orders_of(call.client)).falls_back_through(10) == 10
     assert "until round 11" in done.message
 

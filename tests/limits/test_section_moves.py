@@ -1,4 +1,4 @@
-"""A change of roster shows no farm that it does not name: others change section only in eights, or not at all."""
+"""A change of roster shows no farm that it does not name: others change section only in eights."""
 
 from collections import Counter
 

@@ -30,7 +30,7 @@ class Tree:
     """The branches' paths to the head, and which of them are summed."""
 
     def __init__(self, parents: Mapping[str, str], places: Sequence[str], kept: Mapping[int, str]) -> None:
-        """`parents` is by branch. By site, `places` has the innermost branch, and `kept` any other section."""
+        """`parents` is by branch. By site, `places` has the innermost branch and `kept` any kept section."""
         self._paths = {name: path_of(parents, name) for name in (HEAD, *parents)}
         downwards = sorted(parents, key=lambda name: (len(self._paths[name]), name))
         pools, under = Counter(places), Counter(name for place in places for name in self._paths[place])

@@ -1,4 +1,4 @@
-"""The room that a cap keeps for batteries with long timeouts: journal/decisions/batteries-with-long-timeouts.md."""
+"""The room that a cap keeps for long timeouts. See journal/decisions/batteries-with-long-timeouts.md."""
 
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.time import INTERVAL_S

@@ -75,8 +75,8 @@ def _may_bind(cap: TemporaryCap, feeder: Feeder) -> bool:
 async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to steps of 5 minutes.
 
-    The live signal and farms' shares go by it from its start. If a cap on summed import starts before a
-    round can be checked against it, farms go to their shares until then.
+    The live signal and farms' shares go by it from its start. While a cap on summed import is under what
+    their last round checked, farms keep to their shares.
     """
     return await _add(call, feeder_id, [body], insist)
 
@@ -131,9 +131,12 @@ async def _add(
         sum(len(cap.schedule.periods) if cap.schedule else 1 for cap in kept + new if not cap.event_id)
     )
 
-    writes, consequence = await fall_back_until_checked(call, feeder_id, _first_cut_s(new, feeder, now + 1))
-    writes.append(Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))
-    words = caps_in_words(new)
+    words, consequence = caps_in_words(new), ""
+    if blind := await _last_blind_round(call, feeder_id, _first_cut_s(new, feeder, now + 1)):
+        consequence = (
+            f" Until round {blind + 1} has been checked against it, farms go to their shares whenever it is "
+            "under the cap that was last checked."
+        )
     message = f"{feeder_id} is capped at {words}.{consequence}{_remarks(new, kept, feeder)}"
     message += f" That replaces {caps_in_words(replaced)}." if replaced else ""
     what = AuditEvent(
@@ -144,7 +147,7 @@ async def _add(
         tuple(map(cap_id, new)),
     )
     if not is_dry_run:
-        await call.commit(what, *writes)
+        await call.commit(what, Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))
     return Done(message)
 
 
@@ -223,24 +226,29 @@ def _target(feeder_id: str, cap: TemporaryCap) -> str:
     return "/".join(filter(None, (feeder_id, cap.branch_id, cap.site_id)))
 
 
-async def fall_back_until_checked(call: Transaction, feeder_id: str, start_s: float) -> tuple[list[Put], str]:
-    """The order that keeps farms to their shares if a lower cap starts before a round can check it.
+async def fall_back_until_checked(call: Transaction, feeder_id: str) -> tuple[list[Put], str]:
+    """The order that keeps farms to their shares until a round has checked a roster that is tighter.
 
     Returns it as writes, and as a sentence for the operator. Both are empty if none is needed.
     """
-    keys, settings = layout.FeederKeys(feeder_id), await read_settings(call)
-    orders = overrides_in(*await call.read(keys.orders))
-    now_s = call.clock.now_s()
+    key = layout.FeederKeys(feeder_id).orders
+    orders = overrides_in(*await call.read(key))
+    if not (blind := await _last_blind_round(call, feeder_id, call.clock.now_s())):
+        return [], ""
+    sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+    return [Put(key, encode(replace(orders, share_through=blind)))], sentence
+
+
+async def _last_blind_round(call: Transaction, feeder_id: str, start_s: float) -> int:
+    """The last round that can't know of a cap that starts then; 0 if the next can check it in time."""
+    keys, settings, now_s = layout.FeederKeys(feeder_id), await read_settings(call), call.clock.now_s()
     # The last round that may have opened without the new cap. Clocks that were ahead can have opened one
     # early, and after a restore some are skipped. No farm goes by one from further in the future.
     blind = settings.round_at(now_s + min(MAX_SKEW_S, settings.round_s / 2))
     tips, gaps = await call.client.read(Get(keys.tip), Get(layout.GAP))
     stored = value_of(tips, Tip, Tip()).round, marker_in(gaps).first_round - 1
     blind = max([blind, *(round for round in stored if not is_in_the_future(round, settings, now_s))])
-    if not blind or start_s >= settings.timetable.checked_by(blind + 1):
-        return [], ""
-    sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
-    return [Put(keys.orders, encode(replace(orders, share_through=blind)))], sentence
+    return blind if start_s < settings.timetable.checked_by(blind + 1) else 0
 
 
 def caps_in(items: list[Item], now: int) -> list[TemporaryCap]:

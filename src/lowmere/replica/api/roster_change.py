@@ -138,7 +138,7 @@ async def writes_for(
         writes.append(put_enrolments(feeder.feeder_id, after.enrolments))
     writes += [Delete(keys.claim(each)) for each in before.sites.keys() - after.sites.keys()]
     if before.revisions[0] and _is_tighter(before, feeder):
-        orders, fallback = await fall_back_until_checked(call, feeder.feeder_id, now_s)
+        orders, fallback = await fall_back_until_checked(call, feeder.feeder_id)
         writes += orders
     kept = [cap for cap in stored.caps if not target_problem(feeder, *cap.target)]
     if (caps := (*kept, *brought)) != stored.caps:
