@@ -17,6 +17,7 @@ from lowmere.replica.api.feeders import register_of
 from tests.deployment.test_sudden_caps import KEYS, founded
 from tests.limits.coop import CAP_KW, changed
 from tests.limits.trees import SITE, random_tree, with_tree
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 SPUR, POLE = Branch("spur", CAP_KW), Branch("pole", CAP_KW, parent_id="spur")
@@ -105,6 +106,19 @@ def test_no_change_to_a_random_tree_shows_another_farm_and_most_farms_are_summed
 )
 def test_a_new_branch_gets_a_sum_of_as_many_farms_as_leave_eight_behind(before, after, sizes):
     assert Counter(following(with_tree(*before), with_tree(*after)).tree.homes) == sizes
+
+
+@still_open(
+    "the eight that the head borrowed go back with one more, so the first and last totals differ by it"
+)
+def test_several_changes_together_show_no_other_farm():
+    rosters = [
+        replace(with_tree((SPUR, 30)), sites=with_tree((SPUR, 30)).sites[:n]) for n in (37, 30, 31, 40)
+    ]
+    feeder = first = rosters[0]
+    for wanted in (*rosters[1:], rosters[-1]):
+        feeder = following(feeder, wanted)
+    assert not shown(first, feeder)
 
 
 def test_flat_branches_stay_flat_as_the_last_release_needs():

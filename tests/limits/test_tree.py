@@ -23,6 +23,7 @@ from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.noise import noise_on
 from tests.limits.coop import CAP_KW, FEEDER, START, changed, steady_kw
 from tests.limits.trees import TreeCoop, random_tree, with_tree
+from tests.open_bugs import still_open
 from tests.seeding import drawn
 
 GUARD_KW = 400
@@ -168,6 +169,14 @@ def test_a_branch_with_no_sum_adds_nothing_to_outcomes_or_to_the_noise_and_lets_
     assert not coop.limit.branches and feeder.has_two_meters and noise_on(feeder) == noise_on(SMALL)
     assert not coop.heard[3].charge_limits and not coop.heard[3].branches
     assert [farm[0] for each in coop.heard[0].charge_limits for farm in each.farms] == ["00"]
+
+
+@still_open("its limit is what the cap leaves beyond its neighbours' declared peaks")
+def test_a_farm_under_a_branch_with_no_sum_learns_nothing_of_its_neighbours_peaks():
+    demand_kw = steady_kw()
+    demand_kw[1] *= 1.2
+    usual, other = (TreeCoop(transformer(290.0), kw).run(hours=3) for kw in (None, demand_kw))
+    assert usual.heard[0].charge_limits == other.heard[0].charge_limits
 
 
 def test_under_a_branch_with_no_sum_only_a_grant_lets_a_farm_charge_from_the_grid():

@@ -40,12 +40,12 @@ class Place(NamedTuple):
 def places_of(feeder: Feeder, unable: Mapping[str, Report] | None = None) -> tuple[Place, ...]:
     """The feeder, its branches and its sites. `unable` is as from `unable_farms`."""
     name, unable = feeder.feeder_id, unable or {}
-    caps_kw = {"": (feeder.cap_kw, feeder.export_cap_kw)} | {
+    caps_kw: dict[str, tuple[float, float | None]] = {"": (feeder.cap_kw, feeder.export_cap_kw)} | {
         each.branch_id: (each.cap_kw, usual_cap_kw(feeder, "export", each.branch_id, ""))
         for each in feeder.branches
     }
     return (
-        *(Place(name, at, "", *kw, True, holders_of(feeder, at, "", unable)) for at, kw in caps_kw.items()),
+        *(Place(name, at, "", *kw, holders=holders_of(feeder, at, "", unable)) for at, kw in caps_kw.items()),
         *(
             Place(
                 name, "", each.site_id, *each.connection_kw, each.installed, Holders.of([each], unable, True)
