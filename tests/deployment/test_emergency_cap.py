@@ -3,6 +3,7 @@
 That they act within 30 s is tested on simulated time, in schedules/whole/test_sudden_caps.py.
 """
 
+import math
 import time
 
 import pytest
@@ -64,7 +65,7 @@ def test_a_cap_waits_for_no_round_and_outlives_the_owner(tmp_path):
                 coop.replicas[int(owner.removeprefix("replica-")[0])].process.kill()
                 eventually(lambda was=owner: feeder(coop).get("owner") not in (None, was))
         coop.ask("caps", "cancel", "feeder", coop.ask("caps", "list", "feeder")[0]["id"])
-        eventually(lambda: measures_against(coop, 600) and shares_kw(farms) == {50})
+        eventually(lambda: measures_against(coop, 600) and shares_kw(farms) == {math.inf})
 
 
 def test_a_lower_cap_for_good_a_new_meter_and_a_restore_wait_for_no_round(tmp_path):
