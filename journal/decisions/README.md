@@ -42,6 +42,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Saying which limit binds, among 10,000](saying-which-limit-binds.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
+- 2027-01-10: [Farms stay in their sections when a roster changes](sections-that-stay.md)
 - 2027-01-10: [Signers announce their votes first, and none votes twice](signers-announce-first.md)
 - 2027-01-10: [Sizing batteries by real studies of sample weeks](sizing-batteries.md)
 - 2027-01-10: [An export remembers what it saw, and other faults from running a large co-op](stale-exports-and-other-faults-of-a-large-co-op.md)

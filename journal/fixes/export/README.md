@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A study counted a filled gap as an export breach](a-filled-gap-is-no-export-breach.md)
 - 2027-01-10: [A sleeping inverter declares no sun](a-sleeping-inverter-declares-no-sun.md)
+- 2027-01-10: [Caps that were counted as held, though a farm did not hold them](caps-that-farms-did-not-hold.md)
 - 2027-01-10: [Solar that was listed with no limit raised no alarm beforehand](listed-solar-that-nothing-limits.md)
 - 2027-01-09: [A fall in load just after a lower limit was exported](a-fall-in-load-behind-a-moving-limit.md)
 - 2027-01-09: [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)
