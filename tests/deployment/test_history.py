@@ -28,7 +28,7 @@ READS = "feeders/feeder/rounds/5", "feeders/feeder/proof?month=2024-01&timezone=
 
 async def add_a_past(coop: Coop) -> None:
     async with store_of(coop.configs[0], 60) as store:
-        (evidence, *_), puts = await read_evidence(store, "feeder"), []
+        (evidence,), puts = await read_evidence(store, "feeder", limit=1, newest_first=True), []
         for round in range(1, 31):
             puts.append(Put(KEYS.evidence(round), zlib.compress(encode(replace(evidence, round=round)))))
         for number in range(ENTRIES + LATEST_ENTRIES):

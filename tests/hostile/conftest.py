@@ -18,6 +18,7 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.provision.keys import CoopKeys
 from lowmere.replica.config import read_replica_config
+from lowmere.replica.history import History
 from lowmere.runtime.clock import WallClock
 from lowmere.store.feeder_log import persist, read_evidence
 from tests.deployment.coop import Coop, store_of
@@ -52,8 +53,9 @@ class Target(Coop):
         return {each for each in children if each.name() in ("lowmere-worker", "lowmere-relay")}
 
     async def evidence(self, first_round: int = 1) -> list[Evidence]:
+        fetch = History(read_replica_config(self.configs[0])).fetch
         async with store_of(self.configs[0]) as client:
-            return await persist(lambda _: read_evidence(client, "feeder", first_round))
+            return await persist(lambda _: read_evidence(client, "feeder", first_round, fetch=fetch))
 
     async def next_version(self) -> Evidence:
         """Of a round that begins after now, and that counts and checks every honest farm."""
