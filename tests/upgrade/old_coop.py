@@ -9,7 +9,7 @@ from lowmere.provision.keys import CoopKeys
 
 DATA = Path(__file__).parent
 # One for each release, and each format between them.
-FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6"
+FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6", "format-7"
 _create = CoopKeys.create
 
 
@@ -21,3 +21,12 @@ def fixed_keys() -> CoopKeys:
     """The same signing keys every time, so that no private key need be kept with the data."""
     enrolment, signing = (hashlib.sha256(use).digest() for use in (b"enrolment", b"signing"))
     return dataclasses.replace(_create(), enrolment=enrolment, signing=signing)
+
+
+def differences(old, new, path=""):
+    """Where the new answer lacks or changes something of the old. It may have more fields."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return [each for key in old for each in differences(old[key], new.get(key), f"{path}.{key}")]
+    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        return [each for one, other in zip(old, new, strict=True) for each in differences(one, other, path)]
+    return [] if old == new else [f"{path}: {old!r} became {new!r}"]

@@ -17,18 +17,9 @@ from lowmere.store.backup import pack, unpack
 from lowmere.store.credentials import new_operator
 from tests.deployment.coop import SITES, Coop, eventually
 from tests.deployment.farms import running_farms
-from tests.upgrade.old_coop import FOLDERS, fixed_keys, kept
+from tests.upgrade.old_coop import FOLDERS, differences, fixed_keys, kept
 
 pytestmark = [pytest.mark.cluster, pytest.mark.parametrize("folder", FOLDERS)]
-
-
-def differences(old, new, path=""):
-    """Where the new answer lacks or changes something of the old. It may have more fields."""
-    if isinstance(old, dict) and isinstance(new, dict):
-        return [each for key in old for each in differences(old[key], new.get(key), f"{path}.{key}")]
-    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
-        return [each for one, other in zip(old, new, strict=True) for each in differences(one, other, path)]
-    return [] if old == new else [f"{path}: {old!r} became {new!r}"]
 
 
 def by_todays_severity(told):
