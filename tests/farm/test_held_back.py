@@ -20,9 +20,9 @@ from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.core.secagg.live.values import PlainSum
 from lowmere.farm.held_back import HeldBack, HeldInterval, HeldSpan
 from lowmere.farm.page.render import home
-from lowmere.farm.status import own_limits
+from lowmere.farm.status import answering, ask, own_limits
 from lowmere.replica.owner.signal_sender import binding_branch
-from tests.farm.rig import KEY, NOW, SITE, Rig
+from tests.farm.rig import CHEAP_FIRST, KEY, NOW, SITE, Rig
 from tests.farm.test_signal import hear, signed, with_an_award
 
 
@@ -125,3 +125,15 @@ def test_a_farms_part_of_a_branchs_cap_is_named_while_it_is_under_the_farms_own_
         "the network operator limits this farm's export to 20 kW",
         "the cap of branch mill limits this farm's export to 10 kW",
     ]
+
+
+@pytest.mark.parametrize(("stored_kwh", "sign"), [(6.0, 1), (190.0, -1)])
+async def test_a_farm_answers_for_its_status_while_it_refills_or_discharges(tmp_path, stored_kwh, sign):
+    rig = Rig(tmp_path, site=replace(SITE, backup_kwh=10.0))
+    rig.stored_kwh = stored_kwh
+    await rig.boot()
+    rig.publish(prices=0.4 - CHEAP_FIRST)
+    await rig.run(6)
+    async with answering(tmp_path, rig.program.describe):
+        live = await asyncio.to_thread(ask, tmp_path)
+    assert live and np.sign(live.setpoint_kw) == sign and live.asked_kw >= max(live.setpoint_kw, 0)

@@ -193,9 +193,8 @@ class ControlLoop:
             return 0.0, ""
         battery, got_kw = self.battery, max(self.command.setpoint_kw, 0.0)
         figures = battery.stored_kwh, self.sample.grid_kw - self.sample.battery_kw
-        kw = asked_kw(
-            battery.inputs, *figures, battery.control_state["is_refilling"] > 0, self._clock.now_s()
-        )
+        is_refilling = bool(battery.control_state["is_refilling"])
+        kw = asked_kw(battery.inputs, *figures, is_refilling, self._clock.now_s())
         return max(kw, got_kw), self.holder.in_words if kw > got_kw + LEAST_SHORT_KW else ""
 
     @property

@@ -106,8 +106,9 @@ def reader(kind: Any) -> Callable[[bytes], Any]:
 
 
 def encode_json(value: Struct) -> bytes:
-    """The struct as JSON, with the format's version."""
-    return msgspec.json.encode({"format": JSON_FORMAT, **msgspec.to_builtins(value)})
+    """The struct as JSON, with the format's version. It may hold numpy's numbers, which pass for floats."""
+    fields = msgspec.to_builtins(value, enc_hook=lambda number: number.item())
+    return msgspec.json.encode({"format": JSON_FORMAT, **fields})
 
 
 def decode_json(data: bytes, kind: type[T]) -> T:
