@@ -24,6 +24,7 @@ from benchmarks.at_scale.report import print_report
 from benchmarks.driver.history import MONTH_DAYS, history_bytes
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.lab.fleet.faults import Chances
+from lowmere.lab.fleet.synthetic import feeder_sizes
 from lowmere.provision.folders import Server
 from lowmere.replica.ownership.placement import round_delays
 from lowmere.runtime.files import raise_open_file_limit
@@ -106,7 +107,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
     )
     whole = min(math.ceil(WHOLE_PART * farms), MOST_WHOLE_FARMS) if given.whole is None else given.whole
     round_s = given.round_s or (3600 if given.light else 120)
-    sizes = {feeder_id(number): farms // given.feeders for number in range(given.feeders)}
+    sizes = {feeder_id(number): size for number, size in enumerate(feeder_sizes(farms, given.feeders))}
     delays = round_delays(sizes, round_s)
     starting_s = STARTING_S_PER_FARM_AND_CORE * farms / given.processes / given.farm_parts
     return Plan(

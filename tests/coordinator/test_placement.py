@@ -6,6 +6,7 @@ from pathlib import Path
 from lowmere.core.grid.site import Battery, Site
 from lowmere.core.protocol.settings import Settings
 from lowmere.farm.config import read_farm_config
+from lowmere.lab.fleet.synthetic import feeder_sizes
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.replica.ownership.placement import WorkerId, handover, place, round_delays, standbys
@@ -85,8 +86,16 @@ def test_a_large_clusters_rounds_open_evenly_and_a_small_ones_at_once():
 def test_feeders_deadlines_follow_each_other_by_size_within_a_sixth_of_a_round():
     sizes = {"a": 300_000, "b": 100_000, "c": 200_000}
     assert list(map(round, deadline_delays_s(sizes, 180).values())) == [0, 15, 20]
-    assert list(map(round, deadline_delays_s(sizes, 3600).values())) == [0, 90, 120]
-    assert deadline_delays_s({"a": 900, "b": 900}, 3600)["b"] < 0.3
+    assert list(map(round, deadline_delays_s(sizes, 3600).values())) == [0, 300, 400]
+    assert deadline_delays_s({"a": 900, "b": 900}, 3600)["b"] == 1
+
+
+def test_no_half_minute_has_the_deadlines_of_over_a_fifth_of_100_000_farms_on_uneven_feeders():
+    sizes = {f"{number:04}": size for number, size in enumerate(feeder_sizes(100_000, 1000))}
+    due_s = deadline_delays_s(sizes, 3600)
+    for from_s in set(due_s.values()):
+        assert sum(sizes[each] for each in sizes if from_s <= due_s[each] < from_s + 30) <= 20_000
+    assert max(due_s.values()) < 300
 
 
 def test_many_small_feeders_deadlines_are_spread_over_at_most_a_sixth_of_a_round_and_a_few_are_not():

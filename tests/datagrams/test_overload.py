@@ -182,8 +182,8 @@ def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_
     assert sorted(chain.farm.machine.probes.better_than(10 + after_s, "a")) == better
 
 
-async def dials_of_a_start(answers_until_s: float, dropped_after_s: float = 3600.0) -> list[float]:
-    """When a farm dials in 100 s, while relays take its dials and shake no hands."""
+async def dials_of_a_start(answers_until_s: float, dropped_after_s=3600.0, for_s=100.0) -> list[float]:
+    """When a farm dials, while relays take its dials and shake no hands."""
     loop, dialled = asyncio.get_running_loop(), []
     began_s = loop.time()
 
@@ -198,7 +198,7 @@ async def dials_of_a_start(answers_until_s: float, dropped_after_s: float = 3600
     session._random.seed(0)
     session.probe = lambda address: lambda: loop.time() - began_s < answers_until_s
     running = asyncio.create_task(session.run())
-    await asyncio.sleep(100)
+    await asyncio.sleep(for_s)
     running.cancel()
     return dialled
 
@@ -214,3 +214,15 @@ async def test_a_farm_that_full_queues_drop_dials_ever_less_often(monkeypatch):
     monkeypatch.setattr(DialProgress, "has_reached", True)
     assert len(await dials_of_a_start(answers_until_s=3600, dropped_after_s=3)) <= 5
     assert len(await dials_of_a_start(answers_until_s=0, dropped_after_s=0)) > 15  # as after an outage
+
+
+async def test_a_farm_backs_off_from_full_queues_at_relays_that_have_no_owner_and_answer_nothing(monkeypatch):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    dialled_s = await dials_of_a_start(answers_until_s=0, dropped_after_s=3, for_s=1200)
+    assert sum(at_s > 600 for at_s in dialled_s) < 10
+
+
+async def test_a_farm_keeps_a_dial_at_each_replica_while_all_stand_still(monkeypatch):
+    monkeypatch.setattr(DialProgress, "has_reached", True)
+    dialled_s = await dials_of_a_start(answers_until_s=0, for_s=1200)
+    assert sum(at_s > 600 for at_s in dialled_s) >= 20

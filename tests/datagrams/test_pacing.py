@@ -10,7 +10,7 @@ import pytest
 from lowmere.client.connection import Connection
 from lowmere.client.session import Session
 from lowmere.core.protocol.datagrams.messages import Sealed
-from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, Welcome
+from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, TryAnother, Welcome
 from lowmere.replica.ownership.placement import redial_within_s
 
 FAILS_S, WITHIN_S, FARMS = 5.0, 120.0, 60
@@ -19,7 +19,7 @@ FAILURES = pytest.mark.parametrize(
 )
 
 
-async def farm_through(failure, spare_until_s=math.inf, lapses_s=math.inf, within_s=WITHIN_S):
+async def farm_through(failure, spare_until_s=math.inf, lapses_s=math.inf, within_s=WITHIN_S, answers=False):
     """How long after the failure a farm says `Hello` again, and how many datagrams it takes meanwhile."""
     loop, inbox, greeted_s, datagrams = asyncio.get_running_loop(), asyncio.Queue(), asyncio.Queue(), []
     failed_s = loop.time() + FAILS_S
@@ -42,6 +42,7 @@ async def farm_through(failure, spare_until_s=math.inf, lapses_s=math.inf, withi
     farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=bool)
     session = Session("abc", lambda _: contextlib.nullcontext(Connection(send, receive)), farm, 5.0)
     session.pacing.spare_s, session.on_datagram = spare_s, lambda _: datagrams.append(session.owner)
+    session.pacing.ask_relay = lambda address: lambda: answers
     running = asyncio.create_task(session.run())
     await greeted_s.get()
     loop.call_at(failed_s, inbox.put_nowait, failure)
@@ -63,9 +64,9 @@ async def test_farms_that_still_get_signals_spread_their_greetings_over_the_owne
 
 
 @FAILURES
-async def test_farms_spread_their_greetings_over_the_time_that_their_round_leaves(failure):
+async def test_farms_spread_their_greetings_over_the_later_half_of_the_time_that_their_round_leaves(failure):
     waited_s = await waits_s(failure, spare_until_s=30)
-    assert waited_s[FARMS // 2] < 25 < waited_s[-1] < 31
+    assert 15 <= waited_s[0] < 20 and 25 < waited_s[-1] < 31
 
 
 @FAILURES
@@ -76,6 +77,14 @@ async def test_a_farm_whose_grant_lapses_waits_no_longer(failure):
 @FAILURES
 async def test_the_farms_of_a_small_co_op_do_not_wait(failure):
     assert (await waits_s(failure, within_s=redial_within_s(900, 5.0)))[-1] < 1
+
+
+async def test_a_farm_that_alone_has_lost_its_connection_to_a_relay_that_answers_does_not_wait():
+    assert (await waits_s(ConnectionResetError(), answers=True))[-1] < 2
+
+
+async def test_farms_that_a_relay_sends_away_together_wait_though_it_answers():
+    assert (await waits_s(TryAnother(), answers=True))[0] >= WITHIN_S / 2
 
 
 async def test_datagrams_pass_over_the_connection_while_a_farm_waits_to_greet():

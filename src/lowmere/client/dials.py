@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -25,6 +26,7 @@ class Dial:
     connection: Connection | None = None  # once the handshake is over
     took_s: float = 0.0  # until then
     is_alive: bool = False  # Its relay has just answered a datagram.
+    has_queued: bool = False  # It was seen to wait for its handshake, at a machine that had taken it.
     progress: DialProgress = field(default_factory=DialProgress)
 
     def close(self) -> None:
@@ -41,6 +43,7 @@ class Dials:
         self._dials: list[Dial] = []
         self._news = asyncio.Event()
         self.crowded_out = 0  # dials in a row that waited at a live relay, and never had their turn
+        self._crowded_out_s = -math.inf  # when the last of them ended
 
     @property
     def queued(self) -> list[Dial]:
@@ -111,7 +114,13 @@ class Dials:
                 self._news.set()
                 await asyncio.Future()
         except OSError as error:
-            self.crowded_out += dial.is_alive
+            # A relay with no owners answers no datagram, but only one that runs can drop a waiting dial.
+            is_dropped = dial.is_alive or (dial.has_queued and not isinstance(error, TimeoutError))
+            if is_dropped and dial.began_s >= self._crowded_out_s:  # Those that waited together count once.
+                self.crowded_out, self._crowded_out_s = (
+                    self.crowded_out + 1,
+                    asyncio.get_running_loop().time(),
+                )
             self._on_failure(dial.address, error)
         finally:
             if dial in self._dials:

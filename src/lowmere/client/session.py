@@ -176,13 +176,14 @@ class Session:
             await self._wait_for_handshake()
         if (dial := self._dials.take()) and dial.connection:
             self._limits.shook_hands(_now_s(), dial.took_s)
+            lost = ""
             try:
                 await self._converse(dial.address, dial.connection)
             except NewerFormat as error:
                 self.trouble = f"a message from {dial.address} is {error}"
                 log.error("%s", self.trouble)
             except (OSError, Malformed) as error:
-                self._note_trouble(dial.address, error)
+                self._note_trouble(lost := dial.address, error)
                 if self.owner:
                     log.info("lost %s", self.trouble)
                 if isinstance(error, TimeoutError) and not self._has_hung_up:
@@ -192,7 +193,7 @@ class Session:
                 self.owner = self._deadline = self._connection = None
                 dial.close()
             if not self._dials.has_answer:
-                await self.pacing.wait(has_connection=False)
+                await self.pacing.wait(has_connection=False, lost=lost)
         # At once after one failure, since a round may be waiting; then ever more slowly.
         self._failures += 1
         longest_s = self._limits.patience_s * 2.0 ** min(self._failures - 6, 1)
@@ -212,7 +213,7 @@ class Session:
             if await dials.wait(look_s, ends_at_failure=True):
                 return
             for dial, has_answered in probes.items():
-                dial.is_alive |= has_answered()
+                dial.has_queued, dial.is_alive = True, dial.is_alive or has_answered()
             if not any(has_answered() for has_answered in probes.values()):
                 return
             wait_s = QUEUED * patience_s

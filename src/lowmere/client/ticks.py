@@ -57,7 +57,7 @@ class TickClient:
         keys.on_change, session.on_connection = self._use_keys, self._connected
         session.on_datagram, session.find_better = self.received, self._find_better
         session.is_way_slow = lambda: self.machine.probes.is_way_slow
-        session.probe = self._probe
+        session.probe, session.pacing.ask_relay = self._probe, self._ask_if_unchanged
         self._use_keys()
 
     @property
@@ -176,6 +176,11 @@ class TickClient:
         self.machine.ask_for_list(self._uptime_s(), address)
         self._flush()
         return lambda: address in self.machine.list_numbers
+
+    def _ask_if_unchanged(self, address: str) -> Callable[[], bool]:
+        """A relay that has a new replica list has hung up on all its farms."""
+        self._probe(address)
+        return lambda: self.machine.list_numbers.get(address) == self.keys.listed.replicas.number
 
     def _connected(self, address: str, access: DatagramAccess | None) -> None:
         if address:

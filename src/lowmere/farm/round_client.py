@@ -61,7 +61,7 @@ from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 
 log = logging.getLogger(__name__)
 
-BEFORE_DEADLINE_S = 20.0  # by which a farm that waits for its turn to connect has done so
+BEFORE_DEADLINE_S = 10.0  # by which a farm that waits for its turn to connect has done so
 FRESH_S = 30.0  # A message that waited for longer than this must not be taken to show a fast clock.
 
 

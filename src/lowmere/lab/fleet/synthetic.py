@@ -53,7 +53,7 @@ def generate(
         shared = switched_loads.cold(weather_rng, days), switched_loads.switch_hours(weather_rng, days)
     drifted = drift * (np.arange(days) + 1.0 - HISTORY_DAYS).clip(0) / (days - HISTORY_DAYS)
     demand_kw, solar_kw = np.empty((2, sites, days * DAY))
-    bounds = np.cumsum([0, *_feeder_sizes(sites, feeders)])
+    bounds = np.cumsum([0, *feeder_sizes(sites, feeders)])
 
     def make(index: int) -> Feeder:
         rows, rng = slice(bounds[index], bounds[index + 1]), feeder_rngs[index]
@@ -100,7 +100,7 @@ def modest_faults(seed: int) -> dict[str, object]:
     }
 
 
-def _feeder_sizes(sites: int, feeders: int) -> list[int]:
+def feeder_sizes(sites: int, feeders: int) -> list[int]:
     """Uneven, but each large enough for a secure sum if there are farms enough."""
     least = min(MIN_SUM, sites // feeders)
     weights = np.arange(1, feeders + 1) ** -FEEDER_SKEW

@@ -12,7 +12,9 @@ from lowmere.core.protocol.owner.round_config import RoundDelays
 # A move makes every farm of a feeder greet a new owner, so it has to be worth this much of the giver's load.
 WORTH_MOVING = 0.1
 REDIAL_S_PER_FARM = 0.0012  # so that 100,000 farms connect again over two minutes
-SPREAD_S_PER_FARM = 0.0003  # so that 100,000 farms send their shares over 30 s, and not all at once
+SPREAD_S_PER_FARM = 0.0003  # so that the rounds of 100,000 farms open over 30 s, and not all at once
+# Farms fall due no faster than relays could connect them again, if two replicas of five were lost.
+DEADLINE_S_PER_FARM = 0.002
 # Each outcome costs the replicas about a third of a CPU-second, however few farms its feeder has.
 GROUP_FEEDERS, SPREAD_S_PER_GROUP = 10, 2.0
 
@@ -147,17 +149,28 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
 def round_delays(sizes: Mapping[str, int], round_s: float) -> dict[str, RoundDelays]:
     """Each feeder's turn. All openings at once would fill the replicas' links, and cost the store its quorum.
 
-    Farms ahead of a feeder delay both its opening and its deadline. Groups of feeders delay only its
-    deadline. Neither does by more than a sixth of a round.
+    Farms ahead of a feeder delay its opening, and its deadline by more, so that a failure catches few of them
+    in a check. Neither is delayed by more than a sixth of a round.
     """
-    per_farm_s = min(SPREAD_S_PER_FARM, round_s / 6 / max(sum(sizes.values()), 1))
-    per_group_s = min(SPREAD_S_PER_GROUP, round_s / 6 / max(len(sizes) // GROUP_FEEDERS, 1))
+    per_farm_s, turns_s = min(SPREAD_S_PER_FARM, round_s / 6 / max(sum(sizes.values()), 1)), _turns_s(sizes)
+    shortening = min(1.0, round_s / 6 / max(turns_s[-1], 1))
     delays, farms_ahead = {}, 0
-    for ahead, feeder in enumerate(sorted(sizes)):
-        by_farms_s = farms_ahead * per_farm_s
-        delays[feeder] = RoundDelays(by_farms_s // 1, max(by_farms_s, ahead // GROUP_FEEDERS * per_group_s))
+    for feeder, turn_s in zip(sorted(sizes), turns_s, strict=False):
+        opening_s = farms_ahead * per_farm_s
+        delays[feeder] = RoundDelays(opening_s // 1, max(opening_s, turn_s // 1 * shortening))
         farms_ahead += sizes[feeder]
     return delays
+
+
+def _turns_s(sizes: Mapping[str, int]) -> list[float]:
+    """When each feeder falls due, in the order of their ids, and then when the last has had its time."""
+    turns_s, group_s = [0.0], 0.0
+    for count, feeder in enumerate(sorted(sizes), 1):
+        turn_s = turns_s[-1] + DEADLINE_S_PER_FARM * sizes[feeder]
+        if count % GROUP_FEEDERS == 0:
+            turn_s = group_s = max(turn_s, group_s + SPREAD_S_PER_GROUP)
+        turns_s.append(round(turn_s, 6))
+    return turns_s
 
 
 def redial_within_s(farms: int, patience_s: float) -> float:

@@ -1,0 +1,9 @@
+# A failure catches few farms
+
+Date: 2027-01-10. Area: store. Test: tests/coordinator/test_placement.py
+
+**The questions,** which only separate machines can answer, since [one can't hold 100,000 farms](a-load-that-does-not-collapse.md):
+
+1. With deadlines spaced by farms, do two lost replicas still fill the others' relays, and what is then left of the gaps and the caught rounds?
+2. Where does a new owner's time go, before its first signal?
+3. Do slow replicas with no fault still lose their feeders?
