@@ -1,5 +1,6 @@
 """A worker's decisions about feeders and its clock, from views alone."""
 
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -9,7 +10,7 @@ from lowmere.replica.ownership.clock_guard import ClockReading
 from lowmere.replica.ownership.clock_judge import ClockJudge, FarmsVerdict
 from lowmere.replica.ownership.heartbeat import ClusterView
 from lowmere.replica.ownership.placement import Resignation, WorkerId
-from lowmere.replica.ownership.plan import Assign, Calm, Holding, Leave, decide, store_patience_s
+from lowmere.replica.ownership.plan import Assign, Calm, Holding, Leave, Planner, decide, store_patience_s
 
 A, B = (WorkerId(name, 0, f"{name}:1", name) for name in "ab")
 VIEW = ClusterView(Settings(0), {"f": 10}, frozenset({A, B}), {"f": A}, {"f": 7}, missed={A: 0, B: 0})
@@ -56,6 +57,22 @@ def test_no_feeder_moves_while_farms_recover_from_a_lost_worker_even_if_that_com
     seen = (0, {A, B}), (1, {A, B}), (2, {A}), (3, {A, B}), (30, {A, B}), (63, {A, B})
     moves = [bool(decide(A, view, held, calm.observe(now_s, frozenset(live)))) for now_s, live in seen]
     assert moves == [False, True, False, False, False, True]
+
+
+def test_each_worker_of_a_replica_that_comes_back_is_handed_only_a_few_feeders_a_second():
+    givers = [WorkerId(name, index, f"{name}:1", name) for name in "acde" for index in range(3)]
+    owners = {f"f{number}": givers[number % len(givers)] for number in range(1200)}
+    fences, planners = dict.fromkeys(owners, 1), {giver: Planner(giver) for giver in givers}
+    live = frozenset([*givers, *(WorkerId("b", index, "b:1", "b") for index in range(3))])
+    view, moves = replace(VIEW, sizes=dict.fromkeys(owners, 1), live=live), Counter()
+    for now_s in range(60):
+        seen = replace(view, owners=dict(owners), fences=dict(fences))
+        for giver, planner in planners.items():
+            held = {each: Holding(1, is_idle=True) for each in owners if owners[each] == giver}
+            for action in planner.actions(now_s, seen, held):
+                owners[action.feeder_id], fences[action.feeder_id] = action.worker, 2
+                moves[action.worker, now_s // 5] += 1
+    assert moves.total() > 150 and max(moves.values()) <= 40
 
 
 def test_only_a_large_cluster_sits_out_half_a_minute_with_no_quorum():

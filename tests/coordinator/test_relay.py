@@ -1,6 +1,7 @@
 """Three workers and three relays on a model of the store, with farms that stay connected through faults."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -32,7 +33,7 @@ from lowmere.replica.link.messages import (
 from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.ownership.placement import WorkerId
-from lowmere.replica.relay.process import Relay
+from lowmere.replica.relay.process import LOADING_BEATS, Relay
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_resignations import FARMS, three_workers
@@ -120,6 +121,27 @@ async def test_farms_keep_their_connections_while_no_replica_has_a_quorum(scene,
     assert all(farm.is_open and not farm.is_in for farm in scene.farms)
     await scene.beats(7)
     assert all(farm.is_in for farm in scene.farms)
+
+
+async def test_farms_keep_their_connections_for_a_minute_while_their_next_owner_is_loading(
+    scene, monkeypatch
+):
+    async def watch_for(beats):
+        for relay in scene.network.relays.values():
+            sleep = AsyncMock(side_effect=[None] * beats + [StopAsyncIteration])
+            with monkeypatch.context() as patches, pytest.raises(StopAsyncIteration):
+                patches.setattr("lowmere.replica.relay.process.asyncio", SimpleNamespace(sleep=sleep))
+                await relay.keep_watch()
+
+    owner = ownership(scene)
+    monkeypatch.setattr(owner, "machine", None)
+    owner.loaded.clear()
+    scene.workers[scene.owner().replica]._claim()
+    await settle()
+    await watch_for(LOADING_BEATS)
+    assert all(farm.is_open and not farm.is_in for farm in scene.farms)
+    await watch_for(1)
+    assert all(farm.of_kind(TryAnother) for farm in scene.farms)
 
 
 async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):

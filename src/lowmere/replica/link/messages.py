@@ -28,6 +28,7 @@ class Claims(Message, frozen=True):
     replica_list: SignedReplicaList | None = None
     has_missed_a_beat: bool = False  # The store did not take its last heartbeat.
     takes_datagrams: bool = False
+    loading: frozenset[str] = frozenset()  # the feeders that it has taken, and has yet to load
 
 
 class Registered(Message, frozen=True):

@@ -22,8 +22,11 @@ CALM_S_PER_FARM = 0.002
 RECOVERY_S = 60.0  # more, after one has gone: its relay's farms are still finding others
 OVERLOADED = 3  # times the mean load. Such a worker, as the first to start may be, hands over at once.
 # A worker that took more would load them for so long that it missed its heartbeats, and lost them all.
-MOST_MOVED = 50  # feeders that it takes, or hands over, after one heartbeat
+MOST_MOVED = 50  # feeders that it takes after one heartbeat
 MOST_LOADING = 300
+# A feeder that is handed over has no signals until it is loaded. So a worker gives each other one only this
+# many, and then rests for a beat for each worker that may be doing the same.
+MOST_HANDED = 3
 
 
 class Holding(NamedTuple):
@@ -64,8 +67,11 @@ def decide(
     actions += [Assign(feeder_id, view.fences.get(feeder_id, 0), me) for feeder_id in due[: max(room, 0)]]
     farms, ours = sum(view.sizes.values()), sum(view.sizes.get(feeder_id, 0) for feeder_id in kept)
     if kept and (calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms):
-        idle = [(each, taker) for each, taker in _moves(me, view) if each in kept and held[each].is_idle]
-        actions += [Assign(feeder_id, held[feeder_id].fence, taker) for feeder_id, taker in idle[:MOST_MOVED]]
+        handed = Counter[WorkerId]()
+        for feeder_id, taker in _moves(me, view):
+            if feeder_id in kept and held[feeder_id].is_idle and handed[taker] < MOST_HANDED:
+                handed[taker] += 1
+                actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
     return actions
 
 
@@ -108,16 +114,20 @@ class Planner:
 
     def __init__(self, me: WorkerId) -> None:
         self._me, self._calm = me, Calm()
+        self._rests_until_s = -math.inf  # after a handover
         self._settled: object = None  # what it last decided to do nothing about
         self._delays: tuple[object, dict[str, RoundDelays]] = None, {}
 
     def actions(self, now_s: float, view: ClusterView, held: Mapping[str, Holding]) -> list[Leave | Assign]:
         """As `decide`. `now_s` is monotonic."""
         calm_s = self._calm.observe(now_s, view.live)
+        calm_s = calm_s if now_s >= self._rests_until_s else -math.inf
         is_calm = calm_s >= CALM_S_PER_FARM * sum(view.sizes.values())
         if (state := (view.live, view.fences, view.sizes, view.resigned, held, is_calm)) == self._settled:
             return []
         actions = decide(self._me, view, held, calm_s)
+        if any(isinstance(each, Assign) and each.worker != self._me for each in actions):
+            self._rests_until_s = now_s + len(view.live) * view.timings.beat_s
         self._settled = None if actions else state
         return actions
 

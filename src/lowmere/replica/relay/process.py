@@ -51,6 +51,7 @@ log = logging.getLogger(__name__)
 HELLO_S = 10.0
 SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
+LOADING_BEATS = 120  # or while a worker is loading their feeder, since no other relay has an owner either
 PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
 
@@ -283,7 +284,8 @@ class Relay:
         claims = (worker.claims for worker in self._workers.values() if worker.claims)
         if feeder.owner:
             return self._is_in_minority() and all(claim.has_missed_a_beat for claim in claims)
-        return self._is_in_minority() or feeder.ownerless_beats > OWNERLESS_BEATS
+        beats = LOADING_BEATS if any(feeder.feeder_id in each.loading for each in claims) else OWNERLESS_BEATS
+        return self._is_in_minority() or feeder.ownerless_beats > beats
 
     def _is_in_minority(self) -> bool:
         return len({replica for replica, _ in self._workers}) < self._kept.replicas.majority

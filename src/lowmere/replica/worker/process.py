@@ -351,6 +351,7 @@ class Worker:
             self._own.replica_list,
             self._has_missed_a_beat,
             takes_datagrams=True,
+            loading=frozenset(owner.feeder_id for owner in self.owners() if not owner.loaded.is_set()),
         )
 
     def _take_notice(self, notice: wire.Notice | wire.Lost) -> None:
