@@ -8,6 +8,7 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import compress
 
 import numpy as np
@@ -22,7 +23,7 @@ from lowmere.core.secagg.live.values import NOT_COUNTED, Quantity, SumReading
 MOST_KEPT = 10_000  # past absences of one feeder, which keeps its record well within the store's limit
 
 
-class Absences(Struct):
+class Absences(Struct, dict=True):
     """One feeder's record, on its own clock. It is stored, since an absence can outlast an owner."""
 
     began_s: float = math.inf  # the first of the sums of draws that are still going on
@@ -39,7 +40,7 @@ class Absences(Struct):
             ended = self._end(list(self.lacked_since_s), self.summed_until_s)
         if self.past and self.past[0][2] < now_s - (WEEK + DAY) * INTERVAL_S:
             oldest_s = now_s - (WEEK + DAY / 2) * INTERVAL_S
-            self.past = [each for each in self.past if each[2] >= oldest_s]
+            self._keep([each for each in self.past if each[2] >= oldest_s])
             self.ended = {site_id: span for site_id, span in self.ended.items() if span.end_s >= oldest_s}
         is_of_draws = reading.quantity == Quantity.DRAW
         lacked = np.flatnonzero(reading.age == NOT_COUNTED).tolist() if is_of_draws else []
@@ -52,35 +53,42 @@ class Absences(Struct):
 
     def so_far(self, now_s: float, site_ids: Iterable[str]) -> Iterator[tuple[str, Absence]]:
         """What to tell these farms before a check, which may come before a sum has counted them again."""
-        site_ids, past = list(site_ids), defaultdict(list)
-        # Each farm that greets asks for its own, and a large feeder has thousands that are others'.
-        asked = {site_id for site_id in site_ids if site_id in self.ended}
-        for site_id, first_s, end_s in [each for each in self.past if each[0] in asked] if asked else ():
-            if end_s > self.ended[site_id].first_s:
-                past[site_id].append(Absence(first_s, end_s))
         for site_id in site_ids:
             if span := self.ended.get(site_id):
-                is_kept = past[site_id] and past[site_id][0].first_s <= span.first_s
-                yield from ((site_id, absence) for absence in (past[site_id] if is_kept else [span]))
+                past = [each for each in self._by_farm.get(site_id, ()) if each.end_s > span.first_s]
+                is_kept = past and past[0].first_s <= span.first_s
+                yield from ((site_id, absence) for absence in (past if is_kept else [span]))
             if site_id in self.lacked_since_s:
                 yield site_id, Absence(self.lacked_since_s[site_id], min(now_s, self.summed_until_s))
 
     def acknowledge(self, site_id: str, until_s: float) -> None:
         """Note that a farm has heard of its absences that had ended by then."""
         if (span := self.ended.pop(site_id, None)) and span.end_s > until_s:
-            later = [first_s for each, first_s, end_s in self.past if each == site_id and end_s > until_s]
+            later = [each.first_s for each in self._by_farm.get(site_id, ()) if each.end_s > until_s]
             self.ended[site_id] = Absence(min(later, default=until_s), span.end_s)
 
     def earlier(self, site_id: str) -> list[tuple[str, Absence]]:
         """What to tell again to a farm that has connected, and may be on an old or an empty disk."""
-        return [(site_id, Absence(first_s, end_s)) for each, first_s, end_s in self.past if each == site_id]
+        return [(site_id, absence) for absence in self._by_farm.get(site_id, ())]
+
+    @cached_property
+    def _by_farm(self) -> dict[str, list[Absence]]:
+        """An index of `past`. Each farm that greets asks for its own, among thousands that are others'."""
+        by_farm = defaultdict(list)
+        for site_id, first_s, end_s in self.past:
+            by_farm[site_id].append(Absence(first_s, end_s))
+        return by_farm
+
+    def _keep(self, past: list[tuple[str, float, float]]) -> None:
+        self.past = past[-MOST_KEPT:]
+        vars(self).pop("_by_farm", None)
 
     def _end(self, site_ids: Iterable[str], end_s: float) -> list[tuple[str, Absence]]:
         ended = [(site_id, Absence(self.lacked_since_s.pop(site_id), end_s)) for site_id in site_ids]
         for site_id, absence in ended:
             self.ended[site_id] = Absence(self.ended.get(site_id, absence).first_s, end_s)
-            self.past.append((site_id, absence.first_s, end_s))
-        del self.past[:-MOST_KEPT]
+        if ended:
+            self._keep(self.past + [(site_id, absence.first_s, end_s) for site_id, absence in ended])
         return ended
 
     def follow_roster(self, now_s: float, site_ids: Sequence[str]) -> None:
