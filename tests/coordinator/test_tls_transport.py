@@ -68,6 +68,22 @@ def test_the_last_message_reaches_a_peer_that_is_still_sending(connected, last):
     connected(scenario)
 
 
+@pytest.mark.parametrize("end", ["close", "abort"])
+def test_short_writes_in_one_turn_share_a_record_and_go_out_before_the_end(connected, monkeypatch, end):
+    records, write = [], ssl.SSLSocket.write
+    monkeypatch.setattr(ssl.SSLSocket, "write", lambda line, data: records.append(data) or write(line, data))
+
+    async def scenario(reader, writer, their_reader, their_writer):
+        for part in b"a", b"b", b"c":
+            writer.write(part)
+        assert await their_reader.readexactly(3) == b"abc"
+        writer.write(b"last")
+        getattr(writer.transport, end)()
+        assert await their_reader.readexactly(4) == b"last" and records == [b"abc", b"last"]
+
+    connected(scenario)
+
+
 async def test_a_handshake_that_is_given_up_keeps_its_socket_until_its_thread_has_left_it(port, monkeypatch):  # noqa: F811
     lines, may_leave = queue.Queue(), threading.Event()
     monkeypatch.setattr(ssl.SSLSocket, "do_handshake", lambda line: lines.put(line) or may_leave.wait(60))

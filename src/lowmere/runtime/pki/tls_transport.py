@@ -79,7 +79,7 @@ class TlsTransport(asyncio.Transport):
         self._line, self._file, self._loop = line, line.fileno(), asyncio.get_running_loop()
         self._protocol: asyncio.Protocol | None = protocol  # until the socket is closed
         self._reader: asyncio.AbstractEventLoop | ReadQueue = self._loop
-        self._unsent = bytearray()
+        self._unsent, self._gathered = bytearray(), b""
         self._is_closing = self._is_crowded = self._is_eager = False
 
     def read_eagerly(self) -> None:
@@ -118,10 +118,25 @@ class TlsTransport(asyncio.Transport):
 
     def get_write_buffer_size(self) -> int:
         """The bytes that the socket has yet to take."""
-        return len(self._unsent)
+        return len(self._unsent) + len(self._gathered)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        """Send the data, or as much as the socket takes, and keep the rest."""
+        """Send the data. Short writes in one turn of the event loop share a record, and so their packets."""
+        if self._is_eager or len(self._gathered) + len(data) > RECORD_BYTES:
+            self._write_gathered()
+            self._write(data)
+        elif not self._is_closing:
+            if not self._gathered:
+                self._loop.call_soon(self._write_gathered)
+            self._gathered += data
+
+    def _write_gathered(self) -> None:
+        if gathered := self._gathered:
+            self._gathered = b""
+            self._write(gathered)
+
+    def _write(self, data: bytes | bytearray | memoryview) -> None:
+        """Send as much as the socket takes, and keep the rest."""
         if self._is_closing or not self._protocol:
             return
         if not self._unsent:
@@ -136,6 +151,7 @@ class TlsTransport(asyncio.Transport):
 
     def close(self) -> None:
         """End the connection once the peer has read all that is unsent. If it never does, call `abort`."""
+        self._write_gathered()
         if not self._is_closing:
             self._is_closing = True
             self._reader.add_reader(self._file, self._discard)
@@ -143,7 +159,8 @@ class TlsTransport(asyncio.Transport):
                 self._say_goodbye()
 
     def abort(self) -> None:
-        """Close the socket at once."""
+        """Close the socket at once, with only what it takes at once."""
+        self._write_gathered()
         if protocol := self._protocol:
             self._protocol, self._is_closing, self._unsent = None, True, bytearray()
             self._reader.remove_reader(self._file)
