@@ -3,6 +3,7 @@
 Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A backup needs a reserve that is read back](a-backup-needs-a-readable-reserve.md)
+- 2027-01-10: [A failure catches few farms](a-failure-catches-few-farms.md)
 - 2027-01-10: [Any one figure of a live farm may change its unit or sign](a-figure-that-changes-its-unit-or-sign.md)
 - 2027-01-10: [What a large farm's floor adds to the live sum is unsure](a-floor-in-the-live-sum-is-unsure.md)
 - 2027-01-10: [The forecast's discharge yields to the live loop](a-forecast-yields-to-the-live-loop.md)

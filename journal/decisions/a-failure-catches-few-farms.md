@@ -7,3 +7,4 @@ Date: 2027-01-10. Area: store. Test: tests/coordinator/test_placement.py
 1. With deadlines spaced by farms, do two lost replicas still fill the others' relays, and what is then left of the gaps and the caught rounds?
 2. Where does a new owner's time go, before its first signal?
 3. Do slow replicas with no fault still lose their feeders?
+4. Does evening out still send farms away, do 200,000 outlast the same failure, and do 400,000 start when their replicas come up late?
