@@ -124,17 +124,19 @@ class Epoch:
         return len(site_ids)
 
     def add_stock(self, now_s: float, card: SignedMaskKey, pads: SharedPads) -> None:
-        """Take a stock for the next batch, if it has the right size."""
-        if not self.is_inherited and fits(self.terms, pads):
-            self._offer(now_s, card, pads)
+        """Take a stock for the next batch, if it has the right size.
+
+        It is tagged at once, since tagging a whole batch would hold up ticks and rounds.
+        """
+        if self.is_inherited or not fits(self.terms, pads):
+            return
+        if (number := self._offer(now_s, card, pads)) is not None:
+            place = self._places[card.site_id]
+            self._tags[number] = self.tagger.of_stock(place, number, self.terms.first_tick, pads.masked)
 
     def check_batch(self) -> None:
         """Have the stocks that are waiting checked. Of each, it keeps only a sketch and the tags."""
-        batch = self.checks.begin_batch()
-        for number, offer in enumerate(batch.offers, batch.first):
-            place = self._places[offer.card.site_id]
-            self._tags[number] = self.tagger.of_stock(place, number, self.terms.first_tick, offer.pads.masked)
-        batch.sketch_own()
+        self.checks.begin_batch().sketch_own()
 
     def add_sketch(self, keeper: str, sketch: StockSketch) -> None:
         """Take a keeper's sketch of a batch."""
@@ -147,13 +149,16 @@ class Epoch:
     def _deal(self, range: Range) -> LiveToFarm:
         return DealPads(self.terms, range)
 
-    def _offer(self, now_s: float, card: SignedMaskKey, pads: SharedPads, relay: str = "") -> None:
+    def _offer(self, now_s: float, card: SignedMaskKey, pads: SharedPads, relay: str = "") -> int | None:
+        """Returns the stock's number, if it is taken."""
         self.queue.came(now_s, card.site_id)
+        number = None
         if (place := self._places.get(card.site_id)) is not None:
             offer = Offer(card, self.plan.range_at(place), pads, self.plan.section_at(place), relay)
-            self.checks.add(now_s, offer, are_more_to_ask=bool(self.queue.undealt))
+            number = self.checks.add(now_s, offer, are_more_to_ask=bool(self.queue.undealt))
         if self.checks.offers and (self.queue.is_empty or now_s >= self.checks.due_s):
             self.check_batch()
+        return number
 
     def _note_passed(self, passed: Passed) -> None:
         for number, (card, _, pads, *_) in passed:

@@ -105,16 +105,18 @@ class StockChecks:
         """Whether a farm may have another stock."""
         return len(self.names.get(site_id, ())) < STOCKS_PER_FARM
 
-    def add(self, now_s: float, offer: Offer, *, are_more_to_ask: bool = False) -> None:
-        """Take a new stock for the next batch, if its farm may have another."""
-        site_id = offer.card.site_id
+    def add(self, now_s: float, offer: Offer, *, are_more_to_ask: bool = False) -> int | None:
+        """Take a new stock for the next batch, if its farm may have another. If so, returns its number."""
+        site_id, number = offer.card.site_id, None
         if self.may_add(site_id) and offer.pads.name not in self.names.setdefault(site_id, set()):
             self.names[site_id].add(offer.pads.name)
+            number = self._count + len(self.offers)
             self.offers.append(offer)
             wait_s = SLOW_BATCH_WAIT_S if are_more_to_ask and self._count >= MIN_SUM else BATCH_WAIT_S
             self.due_s = min(self.due_s, now_s + wait_s)
         if len(self.offers) == STOCKS_PER_QUERY:
             self.due_s = now_s
+        return number
 
     def begin_batch(self) -> Batch:
         """Ask the keepers to sketch the waiting stocks, at a challenge that no farm could foresee."""

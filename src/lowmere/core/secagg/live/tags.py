@@ -10,10 +10,13 @@ import hashlib
 import hmac
 import struct
 
+import numpy as np
+
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES, TAG_BYTES
 
 KEY_BYTES = 32
 _NAMED = struct.Struct("<IIQ")  # the farm's place, the stock's number, and the tick
+_TAGGED = np.dtype([("place", "<u4"), ("number", "<u4"), ("tick", "<u8"), ("words", f"V{SLOT_BYTES}")])
 
 
 class Tagger:
@@ -25,14 +28,17 @@ class Tagger:
 
     def of_stock(self, place: int, number: int, first_tick: int, masked: bytes) -> bytes:
         """A tag for each of the epoch's ticks."""
-        slots = (masked[at * SLOT_BYTES : (at + 1) * SLOT_BYTES] for at in range(EPOCH_TICKS))
-        return b"".join(self._tag(place, number, tick, words) for tick, words in enumerate(slots, first_tick))
+        tagged = np.empty(EPOCH_TICKS, _TAGGED)
+        tagged["place"], tagged["number"] = place, number
+        tagged["tick"] = np.arange(first_tick, first_tick + EPOCH_TICKS)
+        tagged["words"] = np.frombuffer(masked, _TAGGED["words"], EPOCH_TICKS)
+        return b"".join(map(self._tag, tagged.view(f"V{_TAGGED.itemsize}").tolist()))
 
     def accepts(self, place: int, number: int, tick: int, words: bytes, tag: bytes) -> bool:
         """Whether this is the share that was tagged for this farm, stock and tick."""
-        return hmac.compare_digest(tag, self._tag(place, number, tick, words))
+        return hmac.compare_digest(tag, self._tag(_NAMED.pack(place, number, tick) + words))
 
-    def _tag(self, place: int, number: int, tick: int, words: bytes) -> bytes:
+    def _tag(self, data: bytes) -> bytes:
         mac = self._keyed.copy()
-        mac.update(_NAMED.pack(place, number, tick) + words)
+        mac.update(data)
         return mac.digest()
