@@ -5,12 +5,14 @@ a connection is also counted as unproven, until the register has accepted its ke
 """
 
 import asyncio
+import contextlib
+import ipaddress
 import resource
 import socket
 import ssl
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import Any, NoReturn
 
@@ -19,6 +21,7 @@ from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundCon
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.runtime.pki.tls_transport import accept_tls, handshake_backlog
 from lowmere.runtime.read_queue import ReadQueue
+from lowmere.runtime.resolver import RemoteResolver
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and delay heartbeats.
 HANDSHAKES_PER_BATCH = 4
@@ -35,6 +38,7 @@ MAX_WAITING = 16384
 CONNECTIONS_PER_FARM = 4  # counted by key: a revoked certificate has the name of a farm that joined again
 UNPROVEN_PER_NAME = 2 * CONNECTIONS_PER_FARM  # so that it takes more than one old key to crowd a farm
 MAX_UNPROVEN = 128  # beyond the farms that may have to wait here for a takeover
+LOOK_UP_S = 60.0  # between look-ups of the replicas' hosts
 SWEEP_S, SWEEP_S_PER_PEER = 5.0, 0.005
 
 
@@ -48,6 +52,16 @@ async def _wait_for_idle_loop() -> None:
         await asyncio.sleep(PROBE_S)
         if time.monotonic() < began_s + 2 * PROBE_S:
             return
+
+
+async def _addresses_of(host: str) -> list[str]:
+    """It has none while its name can't be looked up."""
+    with contextlib.suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    try:
+        return [each["host"] for each in await RemoteResolver().resolve(host, family=socket.AF_UNSPEC)]
+    except (OSError, ValueError):
+        return []
 
 
 def _name_in(certificate: dict[str, Any]) -> str:
@@ -129,6 +143,14 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         """Forget an unproven connection at once, and so free its buffers."""
         if http in self._unproven.all:
             self._close(self._unproven.all[http][1])
+
+    async def keep_preferring(self, hosts: Callable[[], Iterable[str]]) -> NoReturn:
+        """Let the replicas' own hosts pass the queue, until cancelled. No farm is served until they link."""
+        found: dict[str, list[str]] = {}
+        while True:
+            found = {host: await _addresses_of(host) or found.get(host, []) for host in hosts()}
+            self._queue.preferred = [address for addresses in found.values() for address in addresses]
+            await asyncio.sleep(LOOK_UP_S)
 
     async def drop_closing(self) -> NoReturn:
         """Abort closing connections, until cancelled. A peer that doesn't read could keep one for ever."""

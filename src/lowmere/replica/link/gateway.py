@@ -9,7 +9,7 @@ import ssl
 import struct
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -191,10 +191,11 @@ class PeerSocket:
 
 
 class Workers(NamedTuple):
-    """How a port takes workers' links. Both functions are given the fingerprint of the peer's key."""
+    """How a port takes workers' links. The first two are given the fingerprint of the peer's key."""
 
     is_listed: Callable[[bytes], bool]
     serve: Callable[[bytes, Wire], Awaitable[None]]
+    hosts: Callable[[], Iterable[str]] = tuple  # from which they dial
 
 
 def _turn_away(request: web.BaseRequest, bad_peers: RateLimitedLog) -> web.Response:
@@ -329,6 +330,8 @@ async def serve(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(coalescer.run())
         tasks.create_task(limiter.drop_closing())
+        if workers:
+            tasks.create_task(limiter.keep_preferring(workers.hosts))
         await limiter.serve(host, port)
 
 

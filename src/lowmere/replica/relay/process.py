@@ -45,6 +45,7 @@ from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
 from lowmere.replica.relay.sums import RelaySums
 from lowmere.runtime.timers import sleep_to_multiple
+from lowmere.store.etcd.member_list import peer_hosts
 
 log = logging.getLogger(__name__)
 
@@ -105,7 +106,7 @@ class Relay:
                 self._kept.headers,
                 lambda: self._most_waiting,
                 self._is_registered,
-                gateway.Workers(self._is_listed, self.serve_worker),
+                gateway.Workers(self._is_listed, self.serve_worker, partial(peer_hosts, config.member)),
                 _WorkersLog(self._tell_own_worker),
                 self.datagrams.key_header,
                 self.datagrams.coalescer,

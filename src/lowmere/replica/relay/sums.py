@@ -28,7 +28,8 @@ class RelaySums:
 
     def from_owner(self, message: ToRelay) -> None:
         """Take the owner's message, and answer at once. The answer to a tick's must go by itself."""
-        self.flush()
+        if self._held:
+            self.flush()
         self._machine.from_owner(message)
         self.flush()
 

@@ -15,18 +15,27 @@ import time
 from abc import ABC, abstractmethod
 from collections import Counter, deque
 from collections.abc import Collection, Hashable
+from itertools import chain
 from typing import Any, Generic, NoReturn, TypeVar
 
 ACCEPTS_PER_TURN = 64  # of the event loop
+PREFERRED_WAITING = 64  # from one preferred address, before it counts as crowding the queue
 _ESTABLISHED = b"\1"  # the first byte of Linux's TCP_INFO
 
 
 class AcceptQueue:
-    """Sockets that wait to be read. When it is full, the address with the most loses its oldest."""
+    """Sockets that wait to be read. When it is full, the address with the most loses its oldest.
+
+    Addresses that are `preferred` get every other turn, however many others are waiting.
+    """
 
     def __init__(self, capacity: int) -> None:
-        self._room = capacity
+        self.preferred: Collection[str] = ()
+        self._room, self._is_preferred_next = capacity, True
         self._waiting: dict[str, deque[socket.socket]] = {}  # in order of turn
+        self._crowding: dict[
+            str, deque[socket.socket]
+        ] = {}  # the few addresses that have more than their due
         self._arrived = asyncio.Event()
 
     async def fill_from(self, listener: socket.socket) -> NoReturn:
@@ -57,22 +66,36 @@ class AcceptQueue:
     def drop_abandoned(self) -> None:
         """Close connections at the head of the line whose clients have hung up."""
         while self._waiting:
-            address, queue = next(iter(self._waiting.items()))
-            if queue[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED:
+            address = self._next()
+            if self._waiting[address][0].getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED:
                 return
             self._take(address).close()
 
     def take(self) -> tuple[str, socket.socket]:
         """The address whose turn it is, and its oldest connection."""
-        address = next(iter(self._waiting))
+        address = self._next()
+        self._is_preferred_next = address not in self.preferred
         return address, self._take(address)
+
+    def _next(self) -> str:
+        preferred = (address for address in self.preferred if address in self._waiting)
+        return next(chain(preferred if self._is_preferred_next else (), self._waiting))
 
     def _add(self, accepted: socket.socket, peer: tuple[Any, ...]) -> None:
         self._waiting.setdefault(peer[0], deque()).append(accepted)
+        self._count(peer[0])
         self._room -= 1
         if self._room < 0:
-            self._take(max(self._waiting, key=lambda each: len(self._waiting[each]))).close()
+            others = (address for address in self._waiting if address not in self.preferred)
+            busiest = max(self._crowding, key=lambda each: len(self._crowding[each]), default="")
+            self._take(busiest or next(others, peer[0])).close()
         self._arrived.set()
+
+    def _count(self, address: str) -> None:
+        if len(self._waiting.get(address, ())) > (PREFERRED_WAITING if address in self.preferred else 1):
+            self._crowding[address] = self._waiting[address]
+        else:
+            self._crowding.pop(address, None)
 
     def _take(self, address: str) -> socket.socket:
         """The address goes to the back of the line."""
@@ -80,6 +103,7 @@ class AcceptQueue:
         accepted = queue.popleft()
         if queue:
             self._waiting[address] = queue
+        self._count(address)
         self._room += 1
         return accepted
 

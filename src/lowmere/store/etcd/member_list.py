@@ -7,6 +7,7 @@ quorum. The file is outside the data folder, so an old or empty disk there bring
 import fcntl
 import os
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from msgspec import Struct
 
@@ -92,6 +93,15 @@ def save_member_list(config: MemberConfig, member_list: MemberList) -> None:
 def current_peers(config: MemberConfig) -> tuple[Peer, ...]:
     """The replicas in the newest list that this machine has saved."""
     return read_member_list(config).peers
+
+
+def peer_hosts(config: MemberConfig) -> list[str]:
+    """The hosts of `current_peers`, or of the config's if the saved list can't be read."""
+    try:
+        peers = current_peers(config)
+    except SetupError:
+        peers = config.peers
+    return [host for peer in peers if (host := urlsplit(peer.peer_url).hostname)]
 
 
 def newest(*member_lists: MemberList | None) -> MemberList:
