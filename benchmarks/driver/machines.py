@@ -92,16 +92,26 @@ class Machine(ReplicaProcess):
 
     @contextlib.contextmanager
     def slow_disk(self, delay_s: float) -> Iterator[None]:
-        """Each sync by the processes that it has now takes so much longer."""
-        calls, traced = "fsync,fdatasync", (f"--attach={each.pid}" for each in self.processes())
-        delay = f"--inject={calls}:delay_enter={round(1e6 * delay_s)}"
-        tracer = subprocess.Popen(["strace", "-fqqo", "/dev/null", f"--trace={calls}", delay, *traced])
+        """Each sync by the processes that it has now takes so much longer. Other calls are slowed too."""
+        tracer = subprocess.Popen(
+            [*_delaying(delay_s), *(f"--attach={each.pid}" for each in self.processes())]
+        )
         try:
             yield
             assert tracer.poll() is None, "strace could not slow the disk"
         finally:
             tracer.terminate()
             tracer.wait()
+
+    @contextlib.contextmanager
+    def starting_on_a_slow_disk(self, delay_s: float) -> Iterator[None]:
+        """If it starts meanwhile, each sync takes so much longer until it ends, and no other call does."""
+        folder, *program = sound = self._arguments
+        self._arguments = folder, *_delaying(delay_s), "--daemonize=pgroup", "--seccomp-bpf", *program
+        try:
+            yield
+        finally:
+            self._arguments = sound
 
     def install(self, old: Path, new: Path) -> None:
         """From its next start, run the programs of another checkout."""
@@ -141,6 +151,17 @@ def send(number: int, processes: list[psutil.Process]) -> None:
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(number)
+
+
+def _delaying(delay_s: float) -> list[str]:
+    calls = "fsync,fdatasync"
+    return [
+        "strace",
+        "-fqqo",
+        "/dev/null",
+        f"--trace={calls}",
+        f"--inject={calls}:delay_enter={1e6 * delay_s:.0f}",
+    ]
 
 
 def _put(source: Path, target: Path) -> None:

@@ -42,8 +42,9 @@ def parse() -> argparse.Namespace:
     add("--faults", nargs="+", choices=EPISODES, metavar="KIND", help=f"some of: {', '.join(EPISODES)}")
     add("--farm-faults", nargs="+", choices=FIELD_FAULTS, metavar="KIND", help=", ".join(FIELD_FAULTS))
     add("--link-faults", nargs="+", choices=LINK_FAULTS, metavar="KIND", help=", ".join(LINK_FAULTS))
-    endings = "then restore a backup, recover from a minority, rebuild with no disk left, or revoke a replica"
-    add("--ending", choices=("restore", "recover", "rebuild", "theft"), help=endings)
+    endings = "then restore a backup, recover from a minority, rebuild with no disk left, revoke a replica, "
+    endings += "or let the closing overload last for a quarter-hour"
+    add("--ending", choices=("restore", "recover", "rebuild", "theft", "breach"), help=endings)
     earlier = "a built checkout of an earlier release, on which the co-op begins"
     add("--upgrade-from", type=lambda text: Path(text).resolve(), metavar="FOLDER", help=earlier)
     add(

@@ -197,15 +197,25 @@ class Faults:
                 )
             await asyncio.sleep(LONG_S)
 
-    @episode("owner", "all")
-    async def slow_disk(self, how: str) -> None:
-        """One disk takes seconds to sync, or every disk a tenth as long."""
-        machines = self.all if how == "all" else [self._lineup(owner_first=1)[0]]
-        with noted(self._coop, "slow disk", machines, "slow"), contextlib.ExitStack() as stack:
-            for machine in machines:
-                stack.enter_context(machine.slow_disk(SLOW_SYNC_S / (10 if how == "all" else 1)))
+    @episode()
+    async def slow_one_disk(self) -> None:
+        owner = self._lineup(owner_first=1)[0]
+        with noted(self._coop, "slow disk", [owner], "slow"), owner.slow_disk(SLOW_SYNC_S):
             await asyncio.sleep(LONG_S)
             await self._expect_progress()
+
+    @episode()
+    async def slow_every_disk(self) -> None:
+        """Each takes a tenth as long to sync as the one slow disk does."""
+        with noted(self._coop, "every disk slow", self.all, "slow"):
+            with contextlib.ExitStack() as stack:
+                for machine in self.all:
+                    stack.enter_context(machine.starting_on_a_slow_disk(SLOW_SYNC_S / 10))
+                await self.bounce(self.all, how="stop")
+            await self._coop.settle()
+            await asyncio.sleep(LONG_S)
+            await self._expect_progress()
+            await self.bounce(self.all)
 
     @episode("ahead", "behind")
     async def wrong_clock(self, how: str) -> None:

@@ -105,17 +105,17 @@ class FieldFaults:
         """The meters stop; or with none, only seven farms are left."""
         farms = [] if self._coop.meters else list(self._coop.farms.values())[7:]
         with noted(self._coop, "nothing measured", farms, "field", "blind"), self._unplugged(farms):
-            await self._with_gains({}, 55)
+            await self._with_errors({}, 55)
 
-    async def _with_gains(self, gains: dict[str, float], for_s: float) -> None:
-        sound, self._coop.gains = self._coop.gains, gains
+    async def _with_errors(self, errors_kw: dict[str, float], for_s: float) -> None:
+        sound, self._coop.errors_kw = self._coop.errors_kw, errors_kw
         await asyncio.sleep(for_s)
-        self._coop.gains = sound
+        self._coop.errors_kw = sound
 
-    async def _spoil_a_meter(self, farm: Machine, for_s: float, gains: dict[str, float]) -> None:
+    async def _spoil_a_meter(self, farm: Machine, for_s: float, errors_kw: dict[str, float]) -> None:
         if self._coop.layout.startswith("meter"):
-            with noted(self._coop, f"meter {'low' if gains else 'silent'}", [], "field", "meter"):
-                await self._with_gains({"second": 1.0} | gains, 70)
+            with noted(self._coop, f"meter {'low' if errors_kw else 'silent'}", [], "field", "meter"):
+                await self._with_errors({"second": 0.0} | errors_kw, 70)
 
     async def _slow_the_disk(self, farm: Machine, for_s: float) -> None:
         with noted(self._coop, "farm slow disk", [farm], "field"), farm.slow_disk(SLOW_SYNC_S):
@@ -149,8 +149,8 @@ FIELD_FAULTS = {
     "looser-listing": FieldFaults._loosen_listing,
     "thin-branch": FieldFaults._thin_the_branch,
     "false-battery": FieldFaults._misreport_battery,
-    "silent-meter": partial(FieldFaults._spoil_a_meter, gains={}),
-    "low-meter": partial(FieldFaults._spoil_a_meter, gains={"main": 0.2}),
+    "silent-meter": partial(FieldFaults._spoil_a_meter, errors_kw={}),
+    "low-meter": partial(FieldFaults._spoil_a_meter, errors_kw={"main": -500.0}),
     "slow-disk": FieldFaults._slow_the_disk,
 } | {
     f"reboot{'-alone' * is_cut}:{disk}": partial(FieldFaults._reboot, disk=disk, is_cut=is_cut)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import csv
+import math
 import random
 import time
 import tomllib
@@ -18,8 +19,11 @@ from benchmarks.promise_check.field import FieldFaults
 from benchmarks.promise_check.links import LinkFaults
 from benchmarks.promise_check.network_operator import NetworkOperator
 from benchmarks.promise_check.reads import READS, SHORT_READS
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.farm.status import ask
 from tests.promise_check.plant import IMPORT_KW
+
+BREACH_S = 840
 
 
 class Run:
@@ -45,7 +49,7 @@ class Run:
                 self._coop.record("disaster")
                 if self._options.ending == "theft":
                     await self._end_with_a_theft()
-                elif self._options.ending:
+                elif self._options.ending not in (None, "breach"):
                     await self._end_with(self._options.ending)
                 await self._overload()
                 self._over.set()
@@ -159,6 +163,9 @@ class Run:
     async def _overload(self) -> None:
         """The batteries stall and the load passes the caps. Once that is an alarm, the owner is killed."""
         coop, start, alarmed_s, later = self._coop, time.time(), None, []
+        alarm, due_s = "over_cap", start + 60
+        if self._options.ending == "breach":  # at the end of the first quarter-hour that has enough of it
+            alarm, due_s = "cap_breached", math.ceil((start + BREACH_S) / INTERVAL_S) * INTERVAL_S
 
         async def alarms() -> list[str] | None:
             await asyncio.sleep(1)
@@ -169,12 +176,12 @@ class Run:
             for farm in coop.farms.values():
                 (farm.folder / "stalled").touch()
             coop.set_demand(IMPORT_KW - 1)
-            while not alarmed_s and time.time() < start + 90:
-                alarmed_s = time.time() if "over_cap" in (await alarms() or ()) else None
+            while not alarmed_s and time.time() < due_s + 40:
+                alarmed_s = time.time() if alarm in (await alarms() or ()) else None
             if alarmed_s and len(coop.replicas) > 2:
                 await coop.kill(coop.replicas.pop(coop.owner))
                 later = [found for _ in range(20) if (found := await alarms()) is not None]
-        coop.record("overload", start=start, alarmed_s=alarmed_s, later=later)
+        coop.record("overload", start=start, alarm=alarm, due_s=due_s, alarmed_s=alarmed_s, later=later)
 
     async def _lose_and_mend(self, how: str) -> None:
         replicas = self._faults.all

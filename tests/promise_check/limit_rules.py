@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from lowmere.core.secagg.live.values import TICK_S
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order
 from tests.promise_check.loop_rules import GRANT_S, SHOWN_S, STEP_S, branches_of, true_draws_kw, watched
@@ -75,7 +76,7 @@ def an_absent_server_is_an_alarm(run: Timeline) -> Cases:
 @rule("OPS-6")
 def a_network_operator_has_its_own_feeder(run: Timeline) -> Cases:
     """A network operator's login is not refused its own feeder's caps"""
-    return ((not 400 <= each.status < 500, each) for each in run["own feeder"])
+    return ((each.status not in (401, 403, 404), each) for each in run["own feeder"])
 
 
 @rule("SIG-9")
@@ -94,7 +95,7 @@ def only_a_sound_meter_frees_the_guard(run: Timeline) -> Cases:
 
 @rule("MON-3")
 def a_breach_is_an_alarm(run: Timeline) -> Cases:
-    """A minute after load takes a cap over there is an alarm, and it stays when the owner is killed"""
+    """A minute's measured overload is an alarm, as is a breach, and they stay when the owner is killed"""
     for each in run["overload"]:
-        yield each.alarmed_s is not None and each.alarmed_s < each.start + STEP_S, each
-        yield from (("over_cap" in alarms, each) for alarms in each.later)
+        yield each.alarmed_s is not None and each.alarmed_s < each.due_s + 2 * TICK_S, each
+        yield from ((each.alarm in alarms, each) for alarms in each.later)

@@ -359,7 +359,10 @@ def the_loop_goes_on(run: Timeline) -> Cases:
         is_running = run.setup.t + 40 < event.start < min(run.end_s, Order(run).read_s)
         return is_running and not is_blind and run.is_majority_well(event.start - 30, event.t)
 
-    yield from ((call.live.get("draw_kw") is not None, call) for call in filter(is_due, watched(run)))
+    for call in filter(is_due, watched(run)):
+        # Lost datagrams can make a sum over 2 s late, and MON-2 then has the last one dropped.
+        if not any(each.what == "datagrams lost" for each in run.touching(call.start - SHOWN_S, call.t)):
+            yield call.live.get("draw_kw") is not None, call
     for status in filter(is_due, run["status"]):
         if run.is_spared(status.farm, status.start - 40, status.t):
             yield status.limit["signal"] is not None, Event(t=status.t, farm=status.farm, **status.limit)

@@ -23,6 +23,7 @@ LIMIT = {"kind": "limit", "t": 300, "stored_s": 120, "start": 0, "kw": 30}
 LIMIT |= {"direction": "import", "branch_id": "", "site_id": ""}
 SUNNY = at_farm("devices", 110, state=Devices(sun_kw=50, solar_fallback_kw=50))
 OVERLOAD = {"kind": "overload", "start": 400, "t": 500, "alarmed_s": 420, "later": [["over_cap"]]}
+OVERLOAD |= {"alarm": "over_cap", "due_s": 460}
 GUARD = {"kind": "guard", "t": 0, "kw": 100}
 
 
@@ -46,7 +47,7 @@ def of_a_replica(what, trait):
         ("ORD-4", [HEARD, charging(9)], LIMIT | {"site_id": "f", "start": 210}, {"start": 190}),
         ("SIG-7", [HEARD, SUNNY], LIMIT | {"direction": "export"}, {"kw": 20}),
         ("MON-3", [], OVERLOAD, {"alarmed_s": None}),
-        ("MON-3", [], OVERLOAD, {"alarmed_s": 470}),
+        ("MON-3", [], OVERLOAD, {"alarmed_s": 481}),
         ("MON-3", [], OVERLOAD, {"later": [["over_cap"], []]}),
         ("MON-8", [], {"kind": "event followed", "start": 200, "t": 220, "is_right": True}, {"t": 250}),
         (
