@@ -8,8 +8,10 @@ from functools import partial
 from benchmarks.driver.coop import ENGINEER
 from benchmarks.driver.machines import Machine
 from benchmarks.driver.network import dropping
-from benchmarks.promise_check.coop import Coop
+from benchmarks.promise_check.coop import PATIENCE_S, Coop
+from benchmarks.promise_check.farmer import keep_full
 from benchmarks.promise_check.faults import SLOW_SYNC_S, noted
+from lowmere.farm.status import ask
 from tests.promise_check.plant import BACKUP_KWH, DEMAND_KW, IMPORT_KW
 
 HIGH_DEMAND_KW = 55.0  # Under every cap, so that any excess is the batteries'.
@@ -82,6 +84,29 @@ class FieldFaults:
             farm.start()
             await asyncio.sleep(for_s * is_cut)
 
+    async def _speak_another_format(self, farm: Machine, for_s: float) -> None:
+        if self._coop.outdated:
+            return
+        (flag := farm.folder / "other format").touch()
+        await self._reboot(farm, 0)
+        with noted(self._coop, "farm on another format", [farm], "field", "format"):
+            await asyncio.sleep(34)
+        flag.unlink()
+        await self._reboot(farm, 0)
+
+    async def _keep_full(self, farm: Machine, for_s: float) -> None:
+        if self._coop.outdated:
+            return
+        made = await self._coop.must("farm", "page", farm.folder / "farm.toml", "--json")
+        await self._reboot(farm, 0)
+        async with asyncio.timeout(PATIENCE_S):
+            while not await asyncio.to_thread(ask, farm.folder / "data"):
+                await asyncio.sleep(1)
+        await asyncio.sleep(2)
+        await keep_full(self._coop, farm, made["password"])
+        await self._reboot(farm, 0)
+        await asyncio.sleep(12)
+
     async def _rotate(self, farm: Machine, for_s: float) -> None:
         with noted(self._coop, "farm rotation", [farm], "field"):
             await self._coop.insist(ENGINEER, f"POST farms/{farm.name}/rotate")
@@ -151,6 +176,8 @@ FIELD_FAULTS = {
     "false-battery": FieldFaults._misreport_battery,
     "silent-meter": partial(FieldFaults._spoil_a_meter, errors_kw={}),
     "low-meter": partial(FieldFaults._spoil_a_meter, errors_kw={"main": -500.0}),
+    "other-format": FieldFaults._speak_another_format,
+    "keep-full": FieldFaults._keep_full,
     "slow-disk": FieldFaults._slow_the_disk,
 } | {
     f"reboot{'-alone' * is_cut}:{disk}": partial(FieldFaults._reboot, disk=disk, is_cut=is_cut)

@@ -75,7 +75,7 @@ def _live(now: Kept) -> Kept:
 
 
 def _feeder(detail: Kept) -> Kept:
-    return {"silent": detail["silent"]}
+    return {"silent": detail["silent"], "farm_faults": detail["faults"]}
 
 
 def _rounds(rounds: list[Kept]) -> Kept:

@@ -3,7 +3,7 @@
 It runs in the farm's folder. `devices.json` outlasts the controller, as inverters do. The run writes the
 demand to `../demand_kw`, and makes a file for each fault: `deaf` loses every signal, `silent` every
 sample of the devices, `stalled` stops the battery, and with `lying` the live sum is told that it
-discharges in full.
+discharges in full. With `other format` it starts as a later release would.
 """
 
 import asyncio
@@ -75,6 +75,7 @@ class Site:
         self._note = partial(recorder, farm=config.site.site_id, machine=folder.name)
         self._devices, self._links = devices_in(folder), itertools.count()
         self._stored_kwh, self._stored_s = config.site.battery.kwh / 4, time.time()
+        messages.Hello.FORMAT += (folder / "other format").exists()
         log_to_stderr(config.site.site_id)
         with mock.patch("lowmere.farm.app.dialler", lambda *given: self._tapped(dialler(*given))):
             self._app = FarmApp(config, lambda _: self, WallClock())

@@ -99,6 +99,38 @@ def silent_devices_idle_the_battery(run: Timeline) -> Cases:
         yield status.setpoint_kw == 0 and {"meter", "battery"} & set(status.troubles), status
 
 
+@rule("REP-9")
+def another_format_is_refused(run: Timeline) -> Cases:
+    """A farm on another wire format takes no part, and is listed with the fault `format`"""
+    yield from ((status.version is None, status) for status in run.statuses_under("format", 0))
+    for call in run.having("farm_faults"):
+        if run.is_majority_well(call.start - 25, call.t):
+            for each in run.throughout("format", call.start - 25, call.t):
+                yield "format" in call.farm_faults.get(each.nodes[0], ()), call
+
+
+@rule("DEV-2")
+def the_page_needs_its_password(run: Timeline) -> Cases:
+    """The farmer's page shows figures to the farmer alone"""
+    return ((each.shows_figures == each.is_farmer, each) for each in run["page"])
+
+
+@rule("DEV-2 DEV-3")
+def keep_full_lasts_until_its_time(run: Timeline) -> Cases:
+    """Keep full holds through a restart until the farmer's time, and no longer"""
+    for asked in run["keep full"]:
+        later = [each.t for each in run["keep full"] if each.machine == asked.machine and each.t > asked.t]
+        lost = [each.start for each in run.faults if "disk" in each.traits and asked.farm in each.nodes]
+        end_s = min(
+            [asked.until_s + 60, *(at - PROMPT_S for at in later), *(at for at in lost if at > asked.t)]
+        )
+        for status in run["status"]:
+            is_due = status.machine == asked.machine and asked.t + PROMPT_S < status.start < end_s
+            if is_due and abs(status.start - asked.until_s) > PROMPT_S and not run.is_waking(status):
+                due_s = asked.until_s if status.start < asked.until_s else None
+                yield status.keep_full_until_s == due_s, status
+
+
 @rule("FRM-2")
 def batteries_do_not_export(run: Timeline) -> Cases:
     """No command discharges into the grid"""

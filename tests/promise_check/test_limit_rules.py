@@ -24,6 +24,7 @@ LIMIT |= {"direction": "import", "branch_id": "", "site_id": ""}
 SUNNY = at_farm("devices", 110, state=Devices(sun_kw=50, solar_fallback_kw=50))
 OVERLOAD = {"kind": "overload", "start": 400, "t": 500, "alarmed_s": 420, "later": [["over_cap"]]}
 OVERLOAD |= {"alarm": "over_cap", "due_s": 460}
+KEEP_FULL = at_farm("keep full", 200, until_s=300)
 GUARD = {"kind": "guard", "t": 0, "kw": 100}
 
 
@@ -46,6 +47,16 @@ def of_a_replica(what, trait):
         ("ORD-4", [HEARD, LIMIT | {"branch_id": "mill"}], charging(60), charging(62)),
         ("ORD-4", [HEARD, charging(9)], LIMIT | {"site_id": "f", "start": 210}, {"start": 190}),
         ("SIG-7", [HEARD, SUNNY], LIMIT | {"direction": "export"}, {"kw": 20}),
+        ("REP-9", [fault("format")], status(250, version=None), {"version": 1}),
+        ("REP-9", [fault("format")], call(250, "feeder", farm_faults={"f": ["format"]}), {"farm_faults": {}}),
+        (
+            "DEV-2",
+            [],
+            {"kind": "page", "t": 200, "is_farmer": False, "shows_figures": False},
+            {"shows_figures": True},
+        ),
+        ("DEV-3", [KEEP_FULL], status(250, keep_full_until_s=300), {"keep_full_until_s": None}),
+        ("DEV-3", [KEEP_FULL], status(320, keep_full_until_s=None), {"keep_full_until_s": 300}),
         ("MON-3", [], OVERLOAD, {"alarmed_s": None}),
         ("MON-3", [], OVERLOAD, {"alarmed_s": 481}),
         ("MON-3", [], OVERLOAD, {"later": [["over_cap"], []]}),
