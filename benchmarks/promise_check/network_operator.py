@@ -14,14 +14,14 @@ from benchmarks.promise_check.clients import Clients, Turn
 from benchmarks.promise_check.coop import EXPORT_CAP_KW, PATIENCE_S, Coop
 from lowmere.core.grid.time import CAP_STEP_S
 from tests.operations_check.values import may_have_worked
-from tests.promise_check.plant import CAP_KW_A_FARM
+from tests.promise_check.plant import CAP_KW_A_FARM, DEMAND_KW
 
 HELD_S = 120
 
 
 class Target(NamedTuple):
     direction: str
-    near_kw: float  # over any load, so that an excess is the batteries' or the sun's
+    near_kw: float
     branch_id: str = ""
     site_id: str = ""
 
@@ -29,7 +29,7 @@ class Target(NamedTuple):
 class NetworkOperator:
     def __init__(self, coop: Coop, clients: Clients) -> None:
         self._coop, self._clients = coop, clients
-        targets = [Target("import", 58, site_id=site) for site in ("f01", "f08")]
+        targets = [Target("import", DEMAND_KW - 5, site_id=site) for site in ("f01", "f08")]
         for name, farms in coop.branches.items():
             is_sunny = farms[0] in coop.sunny
             a_farm_kw = 20 if is_sunny else 0.8 * CAP_KW_A_FARM

@@ -6,7 +6,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from tests.operations_check.record import Event
 from tests.promise_check.change_rules import Order
 from tests.promise_check.loop_rules import GRANT_S, SHOWN_S, STEP_S, branches_of, true_draws_kw, watched
-from tests.promise_check.plant import JITTER_KW
+from tests.promise_check.plant import JITTER_KW, Devices, TrueDraw
 from tests.promise_check.timeline import PROMPT_S, Cases, Timeline, grouped, rule
 
 SAMPLES_S = 5  # for which a site may be over its own limit
@@ -19,17 +19,25 @@ def _heard_s(run: Timeline, farm: str, limit: Event) -> float:
     return next((each.t for each in later), np.inf)
 
 
+def _load_kw(run: Timeline, farm: str, seconds: np.ndarray) -> np.ndarray:
+    changes = (each for each in run["devices"] if each.farm == farm)
+    return TrueDraw([(each.t, Devices(*each.state)._replace(command_kw=0)) for each in changes]).at(seconds)
+
+
 def _within(run: Timeline, limits: list[Event]) -> Cases:
     draws, seconds = true_draws_kw(run), np.array(list(run.seconds()))
     for limit in limits:
         farms = [limit.site_id] if limit.site_id else branches_of(run).get(limit.branch_id, list(draws))
         flow_kw = sum(draws[farm] for farm in farms) * (1 if limit.direction == "import" else -1)
+        allowed_kw = np.full(len(seconds), limit.kw + JITTER_KW * len(farms))
+        if limit.direction == "import":  # A battery may be away or empty, so it need only add nothing.
+            allowed_kw = allowed_kw.clip(min=sum(_load_kw(run, farm, seconds) for farm in farms))
         from_s = max(limit.start, *(_heard_s(run, farm, limit) for farm in farms))
         lost = [each for each in run.touching(limit.stored_s, limit.t) if "disk" in each.traits]
         until_s = min([limit.t, *(each.start for each in lost if set(each.nodes) & set(farms))])  # L7
         over_s = 0
         for index in np.flatnonzero((from_s < seconds) & (seconds < until_s)):
-            over_s = over_s + 1 if flow_kw[index] > limit.kw + JITTER_KW * len(farms) else 0
+            over_s = over_s + 1 if flow_kw[index] > allowed_kw[index] else 0
             held = over_s <= (SAMPLES_S if limit.site_id else STEP_S)
             yield held, Event(t=seconds[index], kw=flow_kw[index], over_s=over_s, limit=limit)
 
