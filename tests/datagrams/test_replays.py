@@ -5,10 +5,12 @@ import random
 import pytest
 
 from lowmere.core.control.grant import LIFE_S, NO_SIGNAL
+from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.owner import OTHER_BOOT_S
 from lowmere.core.protocol.datagrams.relay import KEPT_S, REQUESTS_PER_TICK
 from lowmere.core.protocol.datagrams.retries import Path
 from lowmere.core.protocol.datagrams.sealing import farm_key, farm_name, with_any_key
+from lowmere.core.protocol.live_sum.messages import TickTiming
 from lowmere.core.protocol.signal_messages import WHOLE
 from tests.datagrams.chain import FEEDER, NAME, OWNER_AHEAD_S, SITE, Chain, Farm
 
@@ -188,3 +190,12 @@ def test_every_replica_that_runs_tells_a_farm_its_lists_number_with_no_owner(cha
         if path.address != "e":
             chain.farm.hear(30, chain.books[path.address].take(30, data, path, False))
     assert chain.farm.machine.list_numbers == {"a": 0, "b": 0, "c": 7, "d": 0}
+
+
+def test_a_timing_that_is_replayed_does_not_set_a_farms_timer_again_by_its_later_arrival(chain):
+    chain.carry(30, chain.farm.report(30))
+    for timing in TickTiming(1, 3, 9000, ()), TickTiming(1, 3, 8000, ()):
+        chain.owner.send(31 + OWNER_AHEAD_S, [SITE], encode(timing))
+        (reply,) = chain.replies()
+        assert chain.farm.machine.received(31, reply).messages == (timing,)
+        assert not chain.farm.machine.received(34, reply)

@@ -1,7 +1,7 @@
 """A farm's datagrams, as a pure machine: it seals reports, and opens and dates the replies.
 
-A reply opens only for a nonce that this boot has lately sent. It holds the owner's uptime from after that
-moment, so the farm can only take a signal for older than it is, however the reply was delayed or replayed.
+A reply opens only for a nonce that this boot has lately sent, and only once. It holds the owner's uptime from
+after that moment, so the farm can only take a signal for older than it is, however the reply was delayed.
 """
 
 import hashlib
@@ -14,6 +14,7 @@ from lowmere.core.control.grant import LIFE_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.datagrams.messages import (
+    REPLIES_PER_NONCE,
     REQUEST,
     ROUTE_LIFE_S,
     SIGNALS_PER_NONCE,
@@ -24,10 +25,19 @@ from lowmere.core.protocol.datagrams.messages import (
 )
 from lowmere.core.protocol.datagrams.probes import Probes
 from lowmere.core.protocol.datagrams.retries import Path, Retries
-from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES, NONCE_BYTES, FarmKey, Sealer, hint_in, hint_of
+from lowmere.core.protocol.datagrams.sealing import (
+    BOOT_BYTES,
+    NONCE_BYTES,
+    FarmKey,
+    Sealer,
+    hint_in,
+    hint_of,
+    nonce_in,
+)
 from lowmere.core.protocol.messages import Pong, ToFarm, to_farm
 from lowmere.core.protocol.signal_messages import STEPS_PER_S, Signal
 
+KNOWN_REPLIES = REPLIES_PER_NONCE + SIGNALS_PER_NONCE
 EARLY_S = 0.9 * PERIOD_S  # Signals come sooner than this while meters read over the cap.
 DATING_S = 60.0  # for which the quickest trip dates an owner's signals; clocks drift by milliseconds in that
 
@@ -39,6 +49,7 @@ class _Request:
     path: Path
     kind: Kind
     signals: int = 0  # that have answered it
+    replies: tuple[bytes, ...] = ()  # the nonces of the last that were taken
 
 
 class _Report(NamedTuple):
@@ -124,6 +135,9 @@ class FarmDatagrams:
         sealer = self._sealers.get(request.path.address)
         if not (contents := sealer and sealer.open_reply(request.nonce, data)):
             return None
+        if (nonce := nonce_in(data)) in request.replies:  # A timing dates the next tick from its arrival.
+            return None
+        request.replies = *request.replies[1 - KNOWN_REPLIES :], nonce
         stamp = int.from_bytes(contents[:STAMP_BYTES])
         if request.kind == Kind.ASKS_FOR_LIST:
             self.list_numbers[request.path.address] = stamp

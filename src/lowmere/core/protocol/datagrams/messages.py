@@ -21,6 +21,7 @@ REQUEST = struct.Struct("!HBB")
 WAIT_STEP_S = 0.1
 STAMP_BYTES = 6  # before a reply's payload: the owner's uptime once it had the request, in a signal's steps
 SIGNALS_PER_NONCE = 3
+REPLIES_PER_NONCE = 128  # other than signals: the largest feeder's entry for a keeper, once a second
 # A request is answered for this long. That lets a signal through in a tick whose own report was lost.
 ROUTE_LIFE_S = 2 * TICK_S + 2
 REORDERING = 32  # A request is dropped once this many later ones have overtaken it.

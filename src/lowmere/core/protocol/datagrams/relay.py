@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.datagrams.messages import (
     REORDERING,
+    REPLIES_PER_NONCE,
     REQUEST,
     SIGNALS_PER_NONCE,
     STAMP_BYTES,
@@ -32,7 +33,6 @@ from lowmere.core.secagg.live.values import CARRY_TICKS, TICK_S
 
 REQUESTS_PER_TICK = 6  # from one boot of a farm
 MOST_BOOTS = 3  # of one farm at a time. Each is counted apart, so that an old one's replays cost it nothing.
-REPLIES_PER_NONCE = 128  # other than signals: the largest feeder's entry for a keeper, once a second
 KEPT_S = CARRY_TICKS * TICK_S  # for which a farm's last report is kept for a new owner
 _NONCES, _WINDOW = 2 ** (8 * NONCE_BYTES), 2**REORDERING - 1
 _ASKS_FOR_LIST, _KEPT = int(Kind.ASKS_FOR_LIST), int(Kind.KEPT)  # An enum is slow to look up.

@@ -89,6 +89,11 @@ def hint_in(reply: bytes) -> bytes:
     return reply[_NONCE_END : _NONCE_END + _HINT_BYTES]
 
 
+def nonce_in(reply: bytes) -> bytes:
+    """A reply's own nonce, which its relay gives no other."""
+    return reply[len(FORMAT) : _NONCE_END]
+
+
 class Sealer:
     """Seals and opens the datagrams of one farm and one replica. No nonce may be used twice."""
 
