@@ -19,7 +19,7 @@ After adding one, run `.venv/bin/python scripts/journal.py index`. `make lint` c
 | Every feeder is steered by one signal, whose grants fit measured room | [one signal](decisions/one-signal.md), [a takeover in mid-rise](decisions/a-takeover-in-mid-rise.md), [cuts that chased noise](decisions/cuts-that-chased-noise.md), [a battery that starts late](decisions/a-battery-that-starts-late.md), [gain check](decisions/gain-check.md), [pooled probes](decisions/pooling-the-meters-probes.md), [two meters](decisions/two-meters.md) |
 | One loop steers every cap, from one record that a new owner takes over whole | [one loop and one record](decisions/one-loop-and-one-record.md) |
 | No replica holds anything that a tick needs | [carried shares](decisions/farms-carry-the-replicas-shares.md), [sealed datagrams](decisions/sealed-datagrams.md), [a light load](decisions/a-light-load.md), [the first runs at scale](decisions/a-load-that-does-not-collapse.md) |
-| A replica's work follows what changed | [many feeders](decisions/many-feeders.md), [the copy as a log](decisions/the-copy-as-a-log.md), [history leaves the store](decisions/history-leaves-the-store.md), [the round's turnaround](decisions/the-rounds-turnaround.md), [the upgrade gate](decisions/the-upgrade-gate.md) |
+| A replica's work follows what changed | [many feeders](decisions/many-feeders.md), [the copy as a log](decisions/the-copy-as-a-log.md), [history leaves the store](decisions/history-leaves-the-store.md), [the round's turnaround](decisions/the-rounds-turnaround.md), [the extra CPU](decisions/where-the-extra-cpu-went.md), [the upgrade gate](decisions/the-upgrade-gate.md) |
 | Meters win back what caution costs | [one meter vouches](decisions/one-meter-vouches.md), [room beyond the awards](decisions/room-beyond-the-awards.md), [absent farms as a group](decisions/absent-farms-as-a-group.md) |
 | A farm sets its battery in one place, and holds its own timed limits | [one decide](decisions/one-decide-at-a-farm.md), [demand counts once it is proved](decisions/demand-counts-once-it-is-proved.md), [timed caps](decisions/timed-caps-in-both-directions.md) |
 | With no meters, farms add up their own draws under proved one-time pads | [the live sum](decisions/the-live-sum.md) |

@@ -68,6 +68,9 @@ class Batcher:
         if self._gathering.get(kind) is batch:
             del self._gathering[kind]
         batch = [each for each in batch if not each.reply.cancelled()]
+        if len(batch) == 1:
+            await self._answer(kind, batch)
+            return
         alone = set() if kind.only_reads else _dependent([each.request for each in batch])
         together = [each for at, each in enumerate(batch) if at not in alone]
         parts = [together, *([batch[at]] for at in sorted(alone))]

@@ -8,17 +8,17 @@ import ssl
 import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TypeVar, cast
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
-from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.store.batching import Batcher
 from lowmere.store.connector import PatientConnector
+from lowmere.store.posting import Poster
 from lowmere.store.replies import BadRequest as BadRequest
 from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, watch_result
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
@@ -29,6 +29,8 @@ MAX_OPERATIONS = MAX_REQUEST_BYTES  # in each branch of a transaction, so that o
 CONNECTIONS_PER_MEMBER = 100
 DEADLINE_S = 1.0
 _CHECKSUM_BYTES = 4
+# Without the first, a member that knows of no leader holds a request instead of failing it.
+_HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 
 Reply = TypeVar("Reply")
 T = TypeVar("T")
@@ -145,17 +147,17 @@ class Client:
         self._url, self._deadline_s = url, deadline_s or DEADLINE_S
         self._kept, self._reads_alone = kept, reads_alone
         self._witnesses, self._batcher = Witnesses(self.call), Batcher(self._send)
+        # New handshakes cost more than idle connections do, and etcd never closes one. A witness that hangs
+        # must not take up all of them.
+        connector = PatientConnector(
+            ssl=tls, keepalive_timeout=3600, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER
+        )
+        self._poster = Poster(connector, _HEADERS)
         self._session = aiohttp.ClientSession(
-            # New handshakes cost more than idle connections do, and etcd never closes one. A witness that
-            # hangs must not take up all of them.
-            connector=PatientConnector(
-                ssl=tls, keepalive_timeout=3600, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER
-            ),
+            connector=connector,
             timeout=aiohttp.ClientTimeout(),
-            response_class=KeyedResponse,
             cookie_jar=aiohttp.DummyCookieJar(),
-            # Without this a member that knows of no leader holds the request instead of failing it.
-            headers={"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"},
+            headers=_HEADERS,
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
 
@@ -303,20 +305,14 @@ class Client:
         if self._session.closed:
             raise StoreUnavailable("the connection to etcd has been closed")
         try:
-            async with (
-                asyncio.timeout(deadline_s),
-                self._session.post(
-                    f"{url or self._url}/v3/{path}", data=data, allow_redirects=False
-                ) as response,
-            ):
-                if url and not self._is_listed(cast(KeyedResponse, response).server_key):
-                    raise StoreUnavailable(f"{url} lacks its key in the replica list")
-                body = await response.read()
+            async with asyncio.timeout(deadline_s):
+                address = f"{url or self._url}/v3/{path}"
+                status, body = await self._poster.post(address, data, partial(self._require_listed, url))
         except TimeoutError:
             raise StoreUnavailable(f"etcd did not answer within {deadline_s:g} s") from None
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailable(f"etcd can't be reached: {error}") from None
-        if response.status != 200:
+        if status != 200:
             raise _failure(body)
         # Not strict, because the gateway writes 64-bit numbers as strings.
         return msgspec.json.decode(body, type=reply_type, strict=False)
@@ -334,8 +330,9 @@ class Client:
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailable(f"etcd gave no metrics: {str(error) or 'timed out'}") from None
 
-    def _is_listed(self, key: bytes) -> bool:
-        return not self._kept or any(each.tls_key == key for each in self._kept.refresh().replicas)
+    def _require_listed(self, url: str, key: bytes) -> None:
+        if url and self._kept and not any(each.tls_key == key for each in self._kept.refresh().replicas):
+            raise StoreUnavailable(f"{url} lacks its key in the replica list")
 
     async def close(self) -> None:
         """Closes the connections."""

@@ -22,6 +22,8 @@ class PatientConnector(aiohttp.TCPConnector):
 
     async def connect(self, req: aiohttp.ClientRequest, *args: Any, **options: Any) -> Connection:
         """A connection from the pool, or a new one."""
+        if (pooled := await self._get(req.connection_key, [])) is not None:  # That needs no task.
+            return pooled
         connecting = asyncio.create_task(super().connect(req, *args, **options))
         try:
             return await asyncio.shield(connecting)

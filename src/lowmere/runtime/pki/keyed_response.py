@@ -14,10 +14,15 @@ from lowmere.runtime.pki.tls import peer_key
 _FINGERPRINTS: WeakKeyDictionary[ssl.SSLObject, bytes] = WeakKeyDictionary()
 
 
-def _fingerprint_of(transport: asyncio.Transport) -> bytes:
-    """The peer's key's. TLS 1.3 can't change it within a session, so its certificate is parsed once."""
-    if (session := transport.get_extra_info("ssl_object")) not in _FINGERPRINTS:
-        _FINGERPRINTS[session] = fingerprint(peer_key(transport))
+def server_key_of(transport: asyncio.Transport) -> bytes:
+    """The fingerprint of the server's key; empty with no TLS. TLS 1.3 can't change it within a session."""
+    if not (session := transport.get_extra_info("ssl_object")):
+        return b""
+    if session not in _FINGERPRINTS:
+        try:
+            _FINGERPRINTS[session] = fingerprint(peer_key(transport))
+        except ValueError:  # The server has just sent an alert, as when it refuses our certificate.
+            raise aiohttp.ClientConnectionError("the server ended the TLS session") from None
     return _FINGERPRINTS[session]
 
 
@@ -30,9 +35,6 @@ class KeyedResponse(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> Self:
         """Notes the server's key, and then reads the response's headers."""
         if (transport := connection.transport) and transport.get_extra_info("ssl_object"):
-            try:
-                self.server_key, self.transport = _fingerprint_of(transport), transport
-            except ValueError:  # The server has just sent an alert, as when it refuses our certificate.
-                raise aiohttp.ClientConnectionError("the server ended the TLS session") from None
+            self.server_key, self.transport = server_key_of(transport), transport
         await super().start(connection)
         return self
