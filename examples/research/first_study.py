@@ -6,7 +6,8 @@ fleet = research.generate_fleet(sites=16, days=8)  # or research.read_fleet("a/f
 
 for meters in False, True:
     result = research.study(fleet, meters=meters)
-    print("With two meters:" if meters else "With no meter:", result.score)
+    # Not `saving`: it counts the charge that is left at the end as a cost, which outweighs one day's gain.
+    print("With two meters:" if meters else "With no meter:", f"of_optimum is {result.score.of_optimum:.0%}")
 
 print("The farms that save least:")
 print(result.farms.nsmallest(3, "saving").round(1).to_string(index=False))

@@ -139,8 +139,8 @@ def test_headroom_is_counted_only_where_it_was_measured():
 
 
 def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(tmp_path):
-    write_fleet(flat_fleet(), tmp_path / "fleet")
-    Study(read_fleet(tmp_path / "fleet"), run := tmp_path / "run", StudyOptions(rounds=24, processes=1)).run()
+    write_fleet(flat_fleet(days=9), tmp_path / "fleet")
+    Study(read_fleet(tmp_path / "fleet"), run := tmp_path / "run", StudyOptions(rounds=48, processes=1)).run()
     assert "On 1 feeder with no meter, this is the farms' live sum" in lowmere("report", run)
     assert "--value-meters" in (run / "report.html").read_text()
     said = lowmere("report", run, "--value-meters")
@@ -150,7 +150,7 @@ def test_with_no_meter_the_report_shows_the_live_sum_and_what_its_reserves_cost(
     lifted_kw = found.lowmere.draw_kw + found.overstated_kw["floors_kw"] + found.overstated_kw["losses_kw"]
     assert found.run.measured.draw_kw == pytest.approx(lifted_kw, abs=0.05 * found.accounts.cap_kw[0, 0])
     worth = int(re.search(r"Two meters +would add ([\d,]+)", said)[1].replace(",", ""))
-    assert 0 < worth < found.lowmere.optimum.sum() and "With one meter" in html
+    assert 0 < worth < found.lowmere.optimum[96:].sum() and "With one meter" in html
 
 
 @pytest.mark.slow

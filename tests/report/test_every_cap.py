@@ -164,11 +164,20 @@ def test_what_the_live_sum_overstates_is_shown_in_the_measured_draw_and_not_agai
 
 @pytest.mark.slow
 def test_what_the_report_says_that_meters_would_add_is_what_a_study_with_them_gains(tmp_path):
-    fleet = research.generate_fleet(12, 8, seed=4)
-    without = research.study(fleet, processes=1, out=tmp_path).score.saving
-    gain = research.study(fleet, meters=True, processes=1).score.saving - without
-    worth = examine(read_run(tmp_path, fleet)).with_meters_valued().meters_worth
-    assert worth[2] == pytest.approx(gain, rel=0.1) and worth[1] != worth[2]
+    fleet = research.generate_fleet(12, 9, seed=4)
+    research.study(fleet, processes=1, out=tmp_path / "without")
+    research.study(fleet, meters=True, processes=1, out=tmp_path / "with")
+    without, metered = (read_run(tmp_path / name, fleet) for name in ("without", "with"))
+    second_day = [run.accounts().savings(run.powers)[:, 96:].sum() for run in (without, metered)]
+    worth = examine(without).with_meters_valued().meters_worth
+    assert 0 < worth[2] == pytest.approx(second_day[1] - second_day[0], rel=0.1) and worth[1] != worth[2]
+
+
+@pytest.mark.slow
+def test_meters_are_not_valued_on_a_first_day_in_which_more_charging_shows_as_a_loss(tmp_path):
+    research.study(fleet := research.generate_fleet(8, 8), processes=1, out=tmp_path)
+    with pytest.raises(research.UserError, match="two days or more"):
+        examine(read_run(tmp_path, fleet)).with_meters_valued()
 
 
 @pytest.mark.slow

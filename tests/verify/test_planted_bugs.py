@@ -324,12 +324,12 @@ NO_LIVE_SUM = Bug(
 )
 
 
-def flat_fleet(meter: bool = False, large_kw: float = 100.0) -> Fleet:
+def flat_fleet(meter: bool = False, large_kw: float = 100.0, days: int = 8) -> Fleet:
     """Like farms with room for a small fallback allowance, and batteries that want more than there is.
 
-    Power is cheap only in the first three rounds. Four farms have connections of `large_kw`.
+    Power is cheap only in each day's first three rounds. Four farms have connections of `large_kw`.
     """
-    fleet = generate(14, days=8, seed=7, meter=meter)
+    fleet = generate(14, days=days, seed=7, meter=meter)
     (feeder,) = fleet.feeders
     sites = tuple(
         replace(site, share_kw=70.0, battery=Battery(300.0, 65.0, 0.95, 0.02), import_kw=kw, export_kw=10.0)
@@ -338,7 +338,8 @@ def flat_fleet(meter: bool = False, large_kw: float = 100.0) -> Fleet:
     feeder = replace(feeder, cap_kw=1100.0, sites=sites, firm_cap_kw=1050.0, losses=0.03)
     demand_kw = np.random.default_rng(0).uniform(25, 35, fleet.demand_kw.shape)
     import_price = np.full(len(fleet.import_price), 0.4)
-    import_price[HISTORY : HISTORY + 12] = 0.1
+    for start in range(HISTORY, days * 96, 96):
+        import_price[start : start + 12] = 0.1
     traces = {"demand_kw": demand_kw, "solar_kw": 0 * demand_kw, "import_price": import_price}
     return dataclasses.replace(fleet, feeders=(feeder,), **traces)
 

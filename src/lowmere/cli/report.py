@@ -61,7 +61,7 @@ def report(
         for count, worth in found.meters_worth.items():
             added = found.run.fleet.money(worth)
             typer.echo(f"{METERS_IN_WORDS[count].capitalize():<24}would add {added} in {hours:,} hours.")
-    elif found.reserves_kw:
+    elif found.reserves_kw and found.can_value_meters:
         typer.echo("To see what one feeder meter and two would add, give --value-meters.")
 
 

@@ -178,8 +178,8 @@ def _reserves_section(found: Findings) -> Iterable[str]:
     yield table(["Reserve", "Mean, kW", "Highest, kW", "Mean, of the cap"], rows)
     money, hours = found.run.fleet.money, (found.settled.stop - found.settled.start) / INTERVALS_PER_HOUR
     yield "<p>One meter at a feeder's head frees most of the guard, and two free all of this room.</p>"
-    if hours < 24:
-        yield "<p>It takes a run of a day or more to say when they would pay.</p>"
+    if not found.can_value_meters:
+        yield "<p>It takes a run of two days or more to say when they would pay.</p>"
         return
     if not found.meters_worth:
         yield "<p>To value them, give <code>lowmere report</code> the option <code>--value-meters</code>.</p>"

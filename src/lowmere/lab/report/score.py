@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.site import DAY
 from lowmere.core.limits.reserve import floors_kw
+from lowmere.errors import UserError
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
 from lowmere.lab.report.run import MeterTotals, Run, totals
@@ -92,12 +93,18 @@ class Findings:
 
     @property
     def settled(self) -> slice:
-        """The whole days after the first, which batteries begin and end alike; or all of a shorter run."""
-        days = self.accounts.intervals // DAY
-        return slice(DAY, days * DAY) if days > 1 else slice(0, self.accounts.intervals)
+        """The whole days after the first, which batteries begin and end alike. A short run has none."""
+        return slice(DAY, max(self.accounts.intervals // DAY, 1) * DAY)
+
+    @property
+    def can_value_meters(self) -> bool:
+        """Whether it has a settled day. In the first, more room buys more charge, and shows as a loss."""
+        return self.accounts.intervals >= 2 * DAY
 
     def with_meters_valued(self, on_round: Callable[[int, int], None] = lambda *_: None) -> "Findings":
         """These findings with `meters_worth`, which takes a study for each number of meters."""
+        if self.reserves_kw and not self.can_value_meters:
+            raise UserError("--value-meters needs a run of two days or more, since batteries start half full")
         worth = meters_worth(self.run, self.settled, on_round) if self.reserves_kw else {}
         return replace(self, meters_worth=worth)
 
