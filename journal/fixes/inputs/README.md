@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [One call turns a table's bytes into text](bytes-into-text.md)
 - 2027-01-10: [A column that could be demand or import is asked about](demand-or-import-is-asked.md)
+- 2027-01-10: [Meters were valued at a loss on a run of one day](meters-valued-on-one-day.md)
 - 2027-01-10: [OpenADR 3 servers that list every event, and requests that grew with the fleet](openadr-servers-that-list-everything.md)
 - 2027-01-10: [Prices in another currency or sign, and past prices that changed](prices-in-another-currency-or-sign.md)
 - 2027-01-10: [Totals that catch up after a gap](totals-that-catch-up.md)
