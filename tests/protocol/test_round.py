@@ -31,7 +31,7 @@ from lowmere.core.protocol.records import (
     Verified,
 )
 from lowmere.store.feeder_log import stored_bytes
-from tests.protocol.world import World, of_type
+from tests.protocol.world import RelayedRound, World, of_type
 
 ONE = "farm-03"
 
@@ -76,6 +76,22 @@ def test_a_round_that_opens_late_keeps_its_deadline_and_tells_farms_when_the_nex
     opened, settings = of_type(next(iter(world.heard.values())), Open)[0], world.owner.config.settings
     assert opened.seconds_left == pytest.approx(settings.timings.upload_window_s + 30)
     assert opened.next_round_s == settings.start_of(2) + 20
+
+
+@pytest.mark.parametrize("stored", [Sealed, Attempted])
+def test_a_new_owner_of_a_round_that_closed_early_waits_for_paced_farms_until_the_deadline(stored):
+    world = World()
+    world.owner.delays = RoundDelays(deadline_s=200)
+    world.run(1, until=stored)
+    world.owner = RelayedRound(world.now, world.terms, world.replica, world.head, world.entries)
+    world.owner.are_redials_paced = True
+    if stored is Sealed:
+        world.run(until=Proposed)
+    for world.now in range(200):
+        assert world.owner.advance(world.now) is None
+    for identity in world.identities.values():
+        world.owner.joined(world.now, identity.card)
+    assert world.play().checked == tuple(world.sites) and world.now < 210
 
 
 def test_a_late_update_is_dropped_but_its_farm_is_checked():

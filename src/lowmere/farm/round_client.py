@@ -213,7 +213,9 @@ class RoundClient:
             case Receipt() if self._open and self._open.round == message.round:
                 self._quiet_until_s = self._deadline_s
                 self.machine.round.take_receipt(message)
-            case Check() | SignedOutcome():
+            case Check():  # It may come before the deadline, and the round needs us from now on.
+                self._quiet_until_s = self._deadline_s = -math.inf
+            case SignedOutcome():
                 self._quiet_until_s = -math.inf
             case Rotate():
                 self.is_asked_to_rotate = message.mask_key == self.card.key

@@ -7,6 +7,8 @@ import math
 import pytest
 
 from lowmere.core.protocol.live_sum.messages import PadStock, TickReport
+from lowmere.core.protocol.messages import Check
+from lowmere.farm.round_client import RoundClient
 from lowmere.replica.ownership.shedding import Shedding
 from tests.schedules.history import FarmSaid
 from tests.schedules.whole.scenario import REPLICAS, Fault
@@ -94,6 +96,29 @@ def test_in_a_large_cluster_farms_greet_a_new_owner_in_turn_and_all_are_in_the_n
         assert not any(await watch(lambda: unsignalled(world), 110))
         assert welcomed() == len(world.farms)
         await world.until_well()
+
+    run(visit, round_s=300, beat_s=0.5)
+
+
+def test_in_a_large_cluster_farms_that_were_in_an_early_check_greet_a_new_owner_at_once(monkeypatch):
+    monkeypatch.setattr("lowmere.replica.ownership.placement.REDIAL_S_PER_FARM", 12.0)
+
+    async def visit(world: World) -> None:
+        clients, checking, hear = [each.round_client for each in world.farms.values()], {}, RoundClient.hear
+        all_are_checking = asyncio.Event()
+
+        def note_check(client: RoundClient, message):
+            if isinstance(message, Check):
+                checking[client] = message.round
+                if len(checking) == len(clients):
+                    all_are_checking.set()
+            return hear(client, message)
+
+        await until_all_have_every_key(world)
+        monkeypatch.setattr(RoundClient, "hear", note_check)
+        await all_are_checking.wait()
+        await world.faults.play(Fault(0, "power_cut", "owner", "same", math.inf))
+        await until(lambda: all(each.machine.heard_round >= checking[each] for each in clients), 20)
 
     run(visit, round_s=300, beat_s=0.5)
 

@@ -300,7 +300,8 @@ class RoundMachine:
                 return self._uploads.seal(log)
             case Phase.MERGING:
                 return self._merge(log)
-        step = self._attempts.advance(now, log, self._last_call_s(log)) if gathered else None
+        may_check = gathered and (self.session or not self._awaits_redials(now, log))
+        step = self._attempts.advance(now, log, self._last_call_s(log)) if may_check else None
         return self._decide(now, log, step) if isinstance(step, CheckEnded) else step
 
     def _cause_to_stop(self, log: RoundLog) -> str:
@@ -322,8 +323,7 @@ class RoundMachine:
 
     def _collect(self, now: float, log: RoundLog) -> Accepted | Sealed | None:
         uploads, reached = self._uploads, self._timer.reached
-        roster, present = self.config.site_ids, self.participants.present.keys()
-        is_all_in = uploads.all_in(log, roster) and (not self.are_redials_paced or roster <= present)
+        is_all_in = uploads.all_in(log, self.config.site_ids) and not self._awaits_redials(now, log)
         if self._coming or is_all_in or reached(now, self._closes_s(log)):
             self._progress.move(UploadsClosed)
             return uploads.seal(log)
@@ -426,6 +426,11 @@ class RoundMachine:
             self._send(earlier, FallBack(self._publisher.round))
 
     # Waiting.
+
+    def _awaits_redials(self, now: float, log: RoundLog) -> bool:
+        """Whether a farm may be waiting for its turn to connect, which it takes by the deadline."""
+        is_any_away = self.are_redials_paced and not self.config.site_ids <= self.participants.present.keys()
+        return is_any_away and not self._timer.reached(now, log.opened.deadline_s)
 
     def _closes_s(self, log: RoundLog) -> float:
         """The deadline; or after a failover, time enough for the farms that came back to upload again."""
