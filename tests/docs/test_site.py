@@ -60,3 +60,18 @@ def test_the_known_issues_name_just_the_files_that_have_a_test_of_an_open_bug():
     assert set(re.findall(r"`(\S+\.py)`", issues)) == {
         str(path.relative_to(ROOT / "tests")) for path in marked
     }
+
+
+def test_every_command_in_the_manual_exists_and_has_its_options():
+    commands, seen = dict(all_commands()), 0
+    commands["lowmere fleet"] = commands["lowmere fleet generate"]  # which it stands for
+    signed_words = ROOT / "docs/reference/protocol.md"  # such as `lowmere outcome`
+    for page in {ROOT / "README.md", *ROOT.glob("docs/**/*.md")} - {signed_words}:
+        for line in re.findall(r"(?m)(?:^ *|`|-u lowmere )(lowmere [a-z][^`|#&>\n]*)", page.read_text()):
+            words = re.sub(r"\$\(.*?\)", "", line).split()
+            command = commands.get(" ".join(words[:3])) or commands.get(" ".join(words[:2]))
+            assert command, f"{page}: {line}"
+            known = {"--help"} | {name for each in command.params for name in each.opts + each.secondary_opts}
+            assert set(re.findall(r"(?<!\w)--[a-z-]+", " ".join(words))) <= known, f"{page}: {line}"
+            seen += 1
+    assert seen > 150
