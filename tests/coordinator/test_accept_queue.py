@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lowmere.replica.link.admission import HandshakeLimiter
+from lowmere.replica.link.admission import STALLED_BATCH_S, HandshakeLimiter
 from lowmere.runtime.pki.connection_limiter import PREFERRED_WAITING, AcceptQueue
 
 REPLICA, CAPACITY = "192.0.2.1", 200
@@ -73,3 +73,15 @@ async def test_a_relay_keeps_its_replicas_addresses_while_their_names_cannot_be_
     await asyncio.sleep(200)
     preferring.cancel()
     assert resolve.await_count > 1 and limiter._queue.preferred == [REPLICA, "192.0.2.2"]
+
+
+@pytest.mark.parametrize(
+    ("waiting", "is_stalled", "is_slowed"), [(1000, True, True), (1000, False, False), (100, True, False)]
+)
+async def test_a_long_queues_handshakes_wait_while_the_store_is_stalled(waiting, is_stalled, is_slowed):
+    limiter, loop = HandshakeLimiter(None, None, None, None, None), asyncio.get_running_loop()
+    limiter.is_store_stalled, limiter._queue, began_s = lambda: is_stalled, AcceptQueue(waiting), loop.time()
+    for accepted in dial(limiter._queue, farms(0, waiting)):
+        accepted.getsockopt.return_value = b"\1"
+    await limiter._make_room()
+    assert (loop.time() - began_s >= STALLED_BATCH_S - 1e-6) == is_slowed

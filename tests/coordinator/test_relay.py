@@ -144,6 +144,16 @@ async def test_farms_keep_their_connections_for_a_minute_while_their_next_owner_
     assert all(farm.of_kind(TryAnother) for farm in scene.farms)
 
 
+async def test_a_relay_takes_the_store_for_stalled_once_most_workers_have_missed_a_beat(scene):
+    relay, stalled = scene.network.relays["a"], []
+    for worker in scene.workers.values():
+        stalled.append(relay._is_store_stalled())
+        worker._has_missed_a_beat = True
+        worker._claim()
+        await settle()
+    assert stalled == [False, False, True]
+
+
 async def test_a_relay_that_is_cut_off_sends_a_new_farm_on_at_once(scene):
     alone = min(set("abc") - {scene.owner().replica})
     scene.network.block(*((worker, alone) for worker in "abc" if worker != alone))

@@ -28,6 +28,8 @@ HANDSHAKES_PER_BATCH = 4
 BATCH_S = 0.01  # the longest wait between batches for the event loop to be idle
 BEHIND_S = 0.1  # and for the farms that are connected to be read. Left unanswered, they would dial too.
 PROBE_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
+# While the store takes no heartbeats, no farm can be served, and a long queue's handshakes would keep it so.
+STALLED_BATCH_S, LONG_QUEUE = 0.2, 256
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
 # While most handshakes that finish are slow, the link is full, and more at once would finish no sooner. Then
@@ -121,6 +123,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         self._tls, self._http, self._on_excess = tls, http, on_excess
         self._started, self._unproven, self._most_waiting = 0, _Unproven(), most_waiting
         self._is_registered, self.reads = is_registered, ReadQueue()
+        self.is_store_stalled: Callable[[], bool] = bool
         self._finished: deque[tuple[float, bool]] = deque(maxlen=MAX_HANDSHAKES)  # when, and whether slowly
 
     def peers(self) -> int:
@@ -161,6 +164,8 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
 
     async def _make_room(self) -> None:
         if self._started % HANDSHAKES_PER_BATCH == 0:
+            if self._queue.length >= LONG_QUEUE and self.is_store_stalled():
+                await asyncio.sleep(STALLED_BATCH_S)
             began_s = time.monotonic()
             await _wait_for_idle_loop()
             while time.monotonic() < min(self.reads.full_s + BATCH_S, began_s + BEHIND_S):

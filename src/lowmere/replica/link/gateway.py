@@ -196,6 +196,7 @@ class Workers(NamedTuple):
     is_listed: Callable[[bytes], bool]
     serve: Callable[[bytes, Wire], Awaitable[None]]
     hosts: Callable[[], Iterable[str]] = tuple  # from which they dial
+    are_stalled: Callable[[], bool] = bool  # for want of a store
 
 
 def _turn_away(request: web.BaseRequest, bad_peers: RateLimitedLog) -> web.Response:
@@ -331,6 +332,7 @@ async def serve(
         tasks.create_task(coalescer.run())
         tasks.create_task(limiter.drop_closing())
         if workers:
+            limiter.is_store_stalled = workers.are_stalled
             tasks.create_task(limiter.keep_preferring(workers.hosts))
         await limiter.serve(host, port)
 

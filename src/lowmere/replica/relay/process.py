@@ -92,6 +92,7 @@ class Relay:
     async def run(self) -> None:
         """Serve until cancelled."""
         config, (_, index) = self._config, self._place
+        hosts = partial(peer_hosts, config.member)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.keep_watch())
             tasks.create_task(self.report_silent_farms())
@@ -106,7 +107,7 @@ class Relay:
                 self._kept.headers,
                 lambda: self._most_waiting,
                 self._is_registered,
-                gateway.Workers(self._is_listed, self.serve_worker, partial(peer_hosts, config.member)),
+                gateway.Workers(self._is_listed, self.serve_worker, hosts, self._is_store_stalled),
                 _WorkersLog(self._tell_own_worker),
                 self.datagrams.key_header,
                 self.datagrams.coalescer,
@@ -287,6 +288,11 @@ class Relay:
             return self._is_in_minority() and all(claim.has_missed_a_beat for claim in claims)
         beats = LOADING_BEATS if any(feeder.feeder_id in each.loading for each in claims) else OWNERLESS_BEATS
         return self._is_in_minority() or feeder.ownerless_beats > beats
+
+    def _is_store_stalled(self) -> bool:
+        """Whether at most half of the linked workers stored their last heartbeats."""
+        claims = [worker.claims for worker in self._workers.values() if worker.claims]
+        return 2 * sum(each.has_quorum and not each.has_missed_a_beat for each in claims) <= len(claims)
 
     def _is_in_minority(self) -> bool:
         return len({replica for replica, _ in self._workers}) < self._kept.replicas.majority

@@ -31,7 +31,7 @@ class AcceptQueue:
 
     def __init__(self, capacity: int) -> None:
         self.preferred: Collection[str] = ()
-        self._room, self._is_preferred_next = capacity, True
+        self.length, self._capacity, self._is_preferred_next = 0, capacity, True
         self._waiting: dict[str, deque[socket.socket]] = {}  # in order of turn
         self._crowding: dict[
             str, deque[socket.socket]
@@ -84,8 +84,8 @@ class AcceptQueue:
     def _add(self, accepted: socket.socket, peer: tuple[Any, ...]) -> None:
         self._waiting.setdefault(peer[0], deque()).append(accepted)
         self._count(peer[0])
-        self._room -= 1
-        if self._room < 0:
+        self.length += 1
+        if self.length > self._capacity:
             others = (address for address in self._waiting if address not in self.preferred)
             busiest = max(self._crowding, key=lambda each: len(self._crowding[each]), default="")
             self._take(busiest or next(others, peer[0])).close()
@@ -104,7 +104,7 @@ class AcceptQueue:
         if queue:
             self._waiting[address] = queue
         self._count(address)
-        self._room += 1
+        self.length -= 1
         return accepted
 
 
