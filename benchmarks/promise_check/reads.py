@@ -90,6 +90,12 @@ def _changes(entries: list[Kept]) -> Kept:
     return {"entries": entries[::-1]}
 
 
+def _field_count(value: Any) -> int:
+    if isinstance(value, dict):
+        return len(value) + sum(map(_field_count, value.values()))
+    return sum(map(_field_count, value)) if isinstance(value, list) else 0
+
+
 def of_why(why: Kept) -> Kept:
     check = why["firm"]
     terms_kw = np.sum([each["kw"] for each in check["terms"] if each["part"] != "margin"], axis=0)
@@ -101,12 +107,16 @@ def of_why(why: Kept) -> Kept:
         for allowance, spare_kw in zip(each["allowance"], each["spare_kw"], strict=True)
         if allowance
     )
-    return {name: why[name] for name in ("round", "outcome", "version", "policy_sha256", "safety")} | {
-        "error_kw": float(np.abs(errors_kw).max()),
-        "spare_kw": min(check["spare_kw"]),
-        "spare_when_charging_kw": min(open_kw, default=0.0),
-        "sha": hashlib.sha256(json.dumps(why).encode()).hexdigest()[:16],
-    }
+    return (
+        {name: why[name] for name in ("round", "outcome", "version", "policy_sha256", "safety")}
+        | {
+            "error_kw": float(np.abs(errors_kw).max()),
+            "spare_kw": min(check["spare_kw"]),
+            "spare_when_charging_kw": min(open_kw, default=0.0),
+            "fields": _field_count(why),  # A later release has more.
+            "sha": hashlib.sha256(json.dumps(why).encode()).hexdigest()[:16],
+        }
+    )
 
 
 READS: dict[str, tuple[str, Callable[[Any], Kept]]] = {

@@ -26,9 +26,13 @@ def a_version_has_one_policy(run: Timeline) -> Cases:
 @rule("RND-3")
 def a_round_has_one_outcome(run: Timeline) -> Cases:
     """What farms are sent of a round, and what `rounds` and `why` say of it, never changes"""
-    for kind, field in ("SignedOutcome", "body"), ("why", "sha"):
-        for copies in grouped(run[kind], "round").values():
-            yield len(grouped(copies, field)) == 1, copies[-1]
+    for copies in grouped(run["SignedOutcome"], "round").values():
+        yield len(grouped(copies, "body")) == 1, copies[-1]
+    is_upgrade = any(each.what == "upgrade" for each in run.faults)
+    for copies in grouped(run["why"], "round").values():
+        wordings = len(grouped(copies, "fields")) if is_upgrade else 1
+        is_same = len(grouped(copies, "outcome", "version", "spare_kw", "spare_when_charging_kw")) == 1
+        yield is_same and len(grouped(copies, "sha")) == wordings <= 2, copies[-1]
     for call in run.having("rounds"):
         yield from ((each.items() <= vars(run.rounds[each["round"]]).items(), each) for each in call.rounds)
 
