@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from benchmarks.promise_check.coop import Coop
 from benchmarks.promise_check.faults import LONG_S, noted
 
-ETH_P_IP = 0x0800
+ETH_P_ALL, ETH_P_IP = 0x0003, 0x0800
 IP_HEADER, LOST = 20, 0.3
 REPLAY_DELAYS_S = 0, 0.3, 3, 12, 35
 
@@ -19,6 +19,7 @@ class LinkFaults:
     def __init__(self, coop: Coop, kinds: list[str] | None) -> None:
         self._coop, self._kinds, self._deck = coop, kinds or list(LINK_FAULTS), []
         self._overheard: list[bytes] = []  # in this fault and all earlier ones
+        self._payloads: set[bytes] = set()
 
     async def strike(self, _: str, rng: random.Random) -> None:
         """At random, but none twice before all have come."""
@@ -35,10 +36,10 @@ class LinkFaults:
             await asyncio.sleep(2 * LONG_S)
 
     async def _replay(self, rng: random.Random) -> None:
-        """Each comes twice more, in any order, and with it an old one. They pass any cut in the network."""
+        """Each that is delivered comes twice more, in any order, with an old one. These pass any cut."""
         loop, timers = asyncio.get_running_loop(), []
         with (
-            socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as tap,
+            socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL)) as tap,
             socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as out,
         ):
 
@@ -47,8 +48,14 @@ class LinkFaults:
                     out.sendto(packet, (socket.inet_ntoa(packet[16:IP_HEADER]), 0))
 
             def overhear() -> None:
-                packet = tap.recv(2048)
-                if packet[9] == socket.IPPROTO_UDP:
+                packet, (_, protocol, way, *_) = tap.recvfrom(2048)
+                is_forwarded = (protocol, way, packet[9]) == (
+                    ETH_P_IP,
+                    socket.PACKET_OUTGOING,
+                    socket.IPPROTO_UDP,
+                )
+                if is_forwarded and packet[IP_HEADER + 8 :] not in self._payloads:
+                    self._payloads.add(packet[IP_HEADER + 8 :])
                     # A virtual link leaves the checksum unfinished, and 0 stands for none.
                     self._overheard.append(
                         packet := packet[: IP_HEADER + 6] + bytes(2) + packet[IP_HEADER + 8 :]

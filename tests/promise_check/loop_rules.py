@@ -359,9 +359,13 @@ def the_loop_goes_on(run: Timeline) -> Cases:
         is_running = run.setup.t + 40 < event.start < min(run.end_s, Order(run).read_s)
         return is_running and not is_blind and run.is_majority_well(event.start - 30, event.t)
 
+    def loses_datagrams(fault: Event, call: Event) -> bool:
+        is_newly_blocked = fault.what == "datagrams blocked" and call.start < fault.start + GRANT_S
+        return is_newly_blocked or fault.what == "datagrams lost"
+
     for call in filter(is_due, watched(run)):
         # Lost datagrams can make a sum over 2 s late, and MON-2 then has the last one dropped.
-        if not any(each.what == "datagrams lost" for each in run.touching(call.start - SHOWN_S, call.t)):
+        if not any(loses_datagrams(each, call) for each in run.touching(call.start - SHOWN_S, call.t)):
             yield call.live.get("draw_kw") is not None, call
     for status in filter(is_due, run["status"]):
         if run.is_spared(status.farm, status.start - 40, status.t):
