@@ -28,8 +28,9 @@ FARMS = sum(SIZES.values())
 class Load:
     """A worker whose ticks need `demand` of its time if it serves every farm."""
 
-    def __init__(self) -> None:
-        self.now_s = 0.0
+    def __init__(self, keeps_backlog: bool = False) -> None:
+        self._keeps_backlog = keeps_backlog
+        self.now_s = self.behind_s = 0.0  # The second is the age of the oldest datagram that waits.
         self.shedding = Shedding(lambda: self.now_s)
 
     def run(self, demand: float, ticks: int) -> list[float]:
@@ -37,8 +38,10 @@ class Load:
         served = []
         for _ in range(ticks):
             ends_s = self.now_s + TICK_S + 0.01
-            with self.shedding.timing():
-                self.now_s += TICK_S * min(demand * self._served(), 0.9)
+            taken_s = min(self.behind_s + TICK_S, 0.9 * TICK_S / (demand * self._served()))  # of arrivals
+            with self.shedding.timing(round(FARMS * self._served() * taken_s / TICK_S)):
+                self.now_s += taken_s * demand * self._served()
+            self.behind_s += (TICK_S - taken_s) * self._keeps_backlog
             self.now_s = ends_s
             assert self.shedding.review(lambda: SIZES)
             served.append(self._served())
@@ -58,6 +61,12 @@ def test_an_overloaded_worker_settles_on_most_of_what_it_can_serve_and_serves_al
         assert 0.8 * MOST_LOAD < served * demand <= MOST_LOAD
     assert load.shedding.shed <= shed
     assert load.run(0.5, 1) == [1.0]
+
+
+@pytest.mark.parametrize("demand", [1.2, 1.5, 2.0])
+def test_an_overloaded_worker_sheds_once_and_has_caught_up_two_ticks_later(demand):
+    served = (load := Load(keeps_backlog=True)).run(demand, 4)
+    assert load.behind_s == pytest.approx(0) and min(served) * demand > 0.7 * MOST_LOAD
 
 
 def test_a_worker_sheds_nothing_for_a_burst_and_never_its_last_feeder():

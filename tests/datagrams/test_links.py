@@ -1,18 +1,20 @@
 """A relay's port, joined to owners' links: whom it serves, and for which owner."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Arrivals, FarmNames, Replies
-from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, key_from_text
+from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, Sealer, farm_name, key_from_text
 from lowmere.core.protocol.live_sum.messages import TickReport
 from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.store.credentials import Enrolment, Register
 from tests.datagrams.chain import FEEDER, SITE, Farm, signal_at
+from tests.open_bugs import still_open
 
 REPORT, KEY = TickReport(7, 0), b"key"
 
@@ -104,3 +106,26 @@ async def test_an_owner_serves_only_the_key_in_its_register(port, enrolment, is_
 async def test_a_connection_carries_no_other_farms_datagram(port):
     owner = Owner(port, 1)
     assert not report(port, Connection("farm-2")).replies and not owner.heard
+
+
+@still_open("a relay that has more ticks than time sheds no feeder, so all are late")
+async def test_a_relay_whose_datagrams_fill_its_time_serves_some_feeders_whole(port, monkeypatch):
+    now_s, heard, open_request = 0.0, [], Sealer.open_request
+
+    def open_slowly(sealer: Sealer, data: bytes) -> bytes | None:
+        nonlocal now_s
+        now_s += 4.0
+        return open_request(sealer, data)
+
+    monkeypatch.setattr(Sealer, "open_request", open_slowly)
+    port._uptime_s, farms = lambda: now_s, {site_id: Farm() for site_id in "abcd"}
+    link = Mock(send=lambda batch, size: heard.append(batch.feeder_id))
+    for site_id, farm in farms.items():  # Each is a feeder.
+        farm.machine.use_keys({"a": key_from_text(port.key_header(site_id, KEY)[KEY_HEADER])})
+        port.from_worker(link, FarmNames(site_id, 1, farm_name(b"cluster", site_id, KEY)))
+    for tick in range(6):
+        heard.clear()
+        for site_id, farm in farms.items():
+            port.take(farm.report(10.0 * tick, encode(REPORT))[0][1], Connection(site_id))
+        port.flush()
+    assert 0 < len(heard) < len(farms), heard

@@ -20,14 +20,16 @@ class Shedding:
     def __init__(self, uptime_s: Callable[[], float]) -> None:
         self.shed: frozenset[str] = frozenset()
         self._uptime_s, self._since_s, self._busy_s = uptime_s, uptime_s(), 0.0
+        self._taken = 0  # datagrams since then
         self._was_over = False  # in the last period. One alone may be a takeover, or a pause.
 
     @contextlib.contextmanager
-    def timing(self) -> Iterator[None]:
-        """Take datagrams within this."""
+    def timing(self, datagrams: int) -> Iterator[None]:
+        """Take so many datagrams within this."""
         began_s = self._uptime_s()
         yield
         self._busy_s += self._uptime_s() - began_s
+        self._taken += datagrams
 
     def review(self, read_sizes: Callable[[], Mapping[str, int]]) -> bool:
         """Choose `shed` again, once a tick, from the feeders that it owns. Returns whether it did.
@@ -37,11 +39,18 @@ class Shedding:
         if (now_s := self._uptime_s()) < self._since_s + TICK_S:
             return False
         sizes = read_sizes()
-        load, self._since_s, self._busy_s = self._busy_s / (now_s - self._since_s), now_s, 0.0
+        load, per_tick = (
+            self._busy_s / (now_s - self._since_s),
+            self._taken * TICK_S / (now_s - self._since_s),
+        )
+        self._since_s, self._busy_s, self._taken = now_s, 0.0, 0
         served = sorted(sizes.keys() - self.shed)
         farms, is_over = sum(sizes[each] for each in served), load > MOST_LOAD
         if is_over and self._was_over:
-            self.shed = frozenset(sizes) - _fitting(served, sizes, farms * SHED_TO / load) - {*served[:1]}
+            # A worker that is falling behind has taken fewer than one datagram a farm.
+            kept = _fitting(served, sizes, min(farms, per_tick) * SHED_TO / load)
+            self.shed = frozenset(sizes) - kept - {*served[:1]}
+            is_over = False  # It is next busy with what has queued up, which calls for no more shedding.
         elif self.shed:
             waiting = sorted(self.shed & sizes.keys())
             room = farms * (RESTORED_TO / load - 1) if load and farms else sum(sizes.values())

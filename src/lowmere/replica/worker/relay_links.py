@@ -104,7 +104,7 @@ class RelayLinks:
         """`begin` is given each new session with a farm's first message, or None for a meter."""
         self.bad_peers = RateLimitedLog()
         self.on_owner: Callable[[], object] = bool  # called before an owner gets datagrams, for a simulation
-        self.timing_ticks: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
+        self.timing_ticks: Callable[[int], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
         self._claims, self._registered = claims, wire.Registered(b"")
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
@@ -213,8 +213,7 @@ class RelayLinks:
             case wire.ForOwner():
                 self._take_sums(relay, message)
             case Arrivals() if not self._is_outdated(message):
-                with self.timing_ticks():
-                    self._take_arrivals(relay, message)
+                self._take_arrivals(relay, message)
             case OffersDatagrams():
                 relay.offers_datagrams = True
                 self._link_datagrams(relay, self._claims.fences)
@@ -254,9 +253,10 @@ class RelayLinks:
             owner.datagrams.link(relay.name, relay.link)
 
     def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:
-        if owner := self._owner_of(batch.feeder_id):
+        if (owner := self._owner_of(batch.feeder_id)) and not owner.datagrams.is_shed:
             try:
-                owner.take_datagrams(relay.name, batch.arrivals)
+                with self.timing_ticks(len(batch.arrivals)):
+                    owner.take_datagrams(relay.name, batch.arrivals)
             except Exception:  # The link carries other feeders too.
                 log.exception("passing over datagrams from relay %s", relay.name, extra=owner.fields)
 
