@@ -12,6 +12,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A longer horizon, and the coming congestion price](a-longer-horizon.md)
 - 2027-01-10: [The farms learn a forecaster together, and each fits it to itself](a-shared-forecaster.md)
 - 2027-01-10: [Branches nest, and only disjoint sections are summed](a-tree-of-limits.md)
+- 2027-01-10: [A relay has one send window over all its farms](a-window-over-all-farms.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [A battery's long timeout is listed, and its energy is kept free](batteries-with-long-timeouts.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)

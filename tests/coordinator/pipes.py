@@ -104,4 +104,4 @@ class Farm:
     def admit(self, *_):
         pass
 
-    heard_look, count_rate_by, count_silence_by = 0, admit, admit
+    heard_look, count_rate_by, count_silence_by, tcp_info = 0, admit, admit, admit

@@ -34,6 +34,7 @@ from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.process import LOADING_BEATS, Relay
+from lowmere.replica.relay.send_window import SendWindow
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.pipes import Farm, settle
 from tests.coordinator.test_resignations import FARMS, three_workers
@@ -196,6 +197,21 @@ async def test_only_a_farm_that_greets_as_the_last_release_does_is_sent_to_its_s
     farm = scene.connect("b", Farm(FARMS[0], first=encode(hello)))
     await settle()
     assert farm.is_in and bool(farm.of_kind(FallBack)) == (not nonce)
+
+
+@pytest.mark.parametrize("boot", [bytes(8), b""], ids=["by datagram", "in its session"])
+async def test_a_full_link_holds_up_no_tick_or_pong_and_loses_no_last_words(scene, monkeypatch, boot):
+    monkeypatch.setattr(SendWindow, "_has_room", lambda _: False)
+    hello, last_words = Hello(workload.card(FARMS[0]), False, boot=boot), Rejected(0, "late")
+    monkeypatch.setattr("lowmere.replica.relay.send_window.LONG_BYTES", 0)
+    farm = scene.connect("b", Farm(FARMS[0], first=encode(hello)))
+    farm.say(Ping())
+    await settle()
+    assert farm.of_kind(Pong) and farm.is_in == (not boot)
+    (connection := ownership(scene).connections[FARMS[0]]).reject(last_words)
+    connection.close()
+    await settle()
+    assert farm.of_kind(Welcome) and farm.heard[-1] == last_words and not farm.is_open
 
 
 async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):

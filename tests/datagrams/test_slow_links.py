@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from collections.abc import Callable
 
 import pytest
 
@@ -11,13 +12,15 @@ from lowmere.client.dials import REDIAL_AFTER, Dials
 from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch
+from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch, TickReport, TickTiming
 from lowmere.replica.link.batches import SILENT_BEATS, Link, Wire
-from lowmere.replica.ownership.patience import SLOW_BEATS, Patience
+from lowmere.replica.ownership.patience import MOST_SILENT_BEATS, SLOW_BEATS, Patience
 from lowmere.runtime.pki.tls import trusting
-from tests.open_bugs import still_open
+from lowmere.runtime.tcp_info import TcpInfo
 from tests.secagg.live_rig import Feeder
 from tests.secagg.test_live_overload import share_one_link
+
+IDLE = TcpInfo(0, 40_000, 10_000, 0, 0, 0, 20_000, 0)
 
 
 async def outlives_s(gaps_s: list[float], patience: Patience | None = None) -> float:
@@ -49,6 +52,27 @@ async def test_a_link_that_keeps_being_lost_and_made_again_is_given_longer():
     assert lasted_s[0] <= SILENT_BEATS + 1 and lasted_s[-1] > 3 * SILENT_BEATS
 
 
+async def silent_link(tcp_info: Callable[[], TcpInfo]) -> float:
+    """For how long a link with beats of 1 s lasts, on which no whole batch comes."""
+    began_s = asyncio.get_running_loop().time()
+    await Link(Wire(lambda data: asyncio.sleep(0), asyncio.Future, tcp_info), beat_s=1.0).run(print)
+    return asyncio.get_running_loop().time() - began_s
+
+
+async def test_a_link_may_be_silent_for_longer_behind_a_full_queue_but_not_on_a_long_path():
+    assert (
+        await silent_link(lambda: IDLE._replace(trip_us=700_000, least_trip_us=650_000)) <= SILENT_BEATS + 1
+    )
+    assert 20 < await silent_link(lambda: IDLE._replace(trip_us=1_000_000)) <= MOST_SILENT_BEATS + 1
+
+
+async def test_a_link_lasts_while_packets_of_a_long_batch_keep_coming_and_no_longer():
+    loop = asyncio.get_running_loop()
+    stops_s = loop.time() + 100
+    await silent_link(lambda: IDLE._replace(data_packets_in=int(2 * min(loop.time(), stops_s))))
+    assert stops_s < loop.time() <= stops_s + SILENT_BEATS + 2
+
+
 @pytest.mark.parametrize("is_reached", [True, False])
 async def test_a_farm_dials_an_address_again_only_if_its_first_dial_has_not_reached_it(is_reached):
     with socket.create_server(("127.0.0.1", 0)) as stalled:
@@ -73,7 +97,6 @@ def test_after_a_slow_handshake_a_ping_has_longer_to_be_answered_but_not_for_goo
     assert not limits.is_slow(LONGEST_WAIT_S) and limits.waits_s(LONGEST_WAIT_S, True)[1] == 2
 
 
-@still_open("on a full link a farm gives up its greeting, and its next handshake helps to keep the link full")
 def test_a_farm_whose_link_is_full_waits_as_long_as_it_may_for_its_welcome():
     limits = SilenceLimits(5.0)
     limits.shook_hands(0.0, took_s=20.0)
@@ -94,6 +117,22 @@ def test_a_deal_that_is_still_going_on_is_not_begun_again_for_late_sketches():
     (feeder := Feeder(100)).delay_s = delay_s
     feeder.datagram_delays_s = lambda farm, message: [0.0]
     assert not feeder.run(18)[-1].absent.any() and feeder.owner.deals.count == 1
+
+
+def test_a_late_report_that_comes_by_three_paths_has_its_timer_set_once_a_tick():
+    (feeder := Feeder(20)).run(3)
+    late = feeder.farms[0]
+
+    def delays_s(farm, message) -> list[float]:
+        return [2.0, 3.0, 4.0] if farm is late and isinstance(message, TickReport) else [0.0]
+
+    feeder.datagram_delays_s, feeder.log = delays_s, []
+    feeder.run(5)
+    assert (
+        4
+        <= sum(site_id == late.site_id and isinstance(each, TickTiming) for site_id, each in feeder.log)
+        <= 6
+    )
 
 
 def test_a_link_that_drops_a_third_of_its_datagrams_is_given_no_more_deals_to_carry():

@@ -72,6 +72,16 @@ async def test_an_opening_that_waited_through_a_pause_is_no_proof_of_a_wrong_clo
     assert client.clock_is_wrong == is_clock_fast and len(hang_ups) == 1
 
 
+async def test_an_opening_that_waited_on_a_full_link_is_answered_with_no_new_handshake(tmp_path, monkeypatch):
+    rig, hang_ups = await charging(tmp_path), []
+    client = rig.program.round_client
+    monkeypatch.setattr(client.link, "hang_up", lambda: hang_ups.append(True))
+    client._fresh_until_s = 0.0  # It greeted long ago.
+    for round, waited_s in (2, 50), (3, 75):
+        rig.open(round, prices=PRICES, skew_s=waited_s)
+        assert not hang_ups and abs(client.skew_s) < 30
+
+
 async def test_under_an_unchecked_cap_the_fallback_allowance_binds_where_the_share_is_higher(tmp_path):
     rig = await charging(tmp_path)
     rig.program.round_client.hear(SiteConfig(replace(SITE, share_kw=100), 0, 1))

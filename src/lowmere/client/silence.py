@@ -82,6 +82,10 @@ class SilenceLimits:
     @property
     def greeting_s(self) -> float:
         """How long to wait for an owner's welcome, on a connection that answers pings."""
+        if self._handshake_s > max(
+            LATE_S, LATE * self.patience_s
+        ):  # Another would help to keep the link full.
+            return LONGEST_WAIT_S
         return min(GREETING_WAIT * self.patience_s * self._stretch, LONGEST_WAIT_S)
 
     def waits_s(self, now_s: float, is_owed_a_message: bool) -> tuple[float, float]:

@@ -318,9 +318,11 @@ class RoundClient:
         self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
         skew_s, is_fresh = time.time() - opened.sent_s, WallClock().uptime_s() < self._fresh_until_s
         if skew_s - self.skew_s > FRESH_S and not is_fresh:
-            # It may have waited while we were paused. The `Open` that answers a new greeting will decide.
-            self.link.hang_up()
-            return
+            # It may have waited on a full link, or while we were paused.
+            if skew_s > MAX_SKEW_S:  # The `Open` that answers a new greeting will decide.
+                self.link.hang_up()
+                return
+            skew_s = skew_s if self._true_boot_s is None else self.skew_s
         self._true_boot_s = _boot_s() - skew_s
         if self.clock_is_wrong:
             self._missed_by_clock = True

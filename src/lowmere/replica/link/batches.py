@@ -14,7 +14,8 @@ from typing import NamedTuple, NoReturn
 from lowmere.core.protocol.codec import encode, reader
 from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
-from lowmere.replica.ownership.patience import Patience
+from lowmere.replica.ownership.patience import Patience, beats_behind_queue
+from lowmere.runtime.tcp_info import TcpInfo
 from lowmere.runtime.timers import sleep_to_multiple, until_multiple_s
 
 BATCH_BYTES = 64 * 2**10
@@ -37,6 +38,7 @@ class Wire(NamedTuple):
 
     send: Callable[[bytes], Awaitable[None]]
     receive: Callable[[], Awaitable[bytes]]
+    tcp_info: Callable[[], TcpInfo | None] = lambda: None
 
 
 class _Backlog:
@@ -192,8 +194,8 @@ class Link:
         spent_s = 0.0  # since it last let other work run
         while True:
             data = await self._wire.receive()
-            self.patience.heard(self._silent_beats - 1)
-            self._silent_beats, later = 0, deque[LinkMessage]()
+            self._note_heard()
+            later = deque[LinkMessage]()
             for message in _read_batch(data):
                 if not (is_urgent(message) or is_of_meter(message)):
                     later.append(message)
@@ -220,15 +222,24 @@ class Link:
                 if self._unsent_bytes <= CROWDED_BYTES:
                     self._has_room.set()
 
-    def _allowed_beats(self) -> float:
-        return self.patience.beats(self.beat_s, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
+    def _note_heard(self) -> None:
+        self.patience.heard(self._silent_beats - 1)
+        self._silent_beats = 0
+
+    def _allowed_beats(self, info: TcpInfo | None) -> float:
+        usual = self.patience.beats(self.beat_s, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
+        return max(usual, beats_behind_queue(info.queued_s, self.beat_s)) if info else usual
 
     async def _beat(self) -> None:
         """It counts its own beats and not the time, so a pause of this process ends no link."""
-        while self._silent_beats < self._allowed_beats():
+        info = self._wire.tcp_info()
+        while self._silent_beats < self._allowed_beats(info):
             self._silent_beats += 1
             self._has_work.set()
             await sleep_to_multiple(max(self.beat_s, LEAST_BEAT_S))
+            before, info = info, self._wire.tcp_info()
+            if before and info and info.data_packets_in != before.data_packets_in:
+                self._note_heard()  # On a full link a long batch takes many beats.
         self.patience.heard(self._silent_beats)
 
 

@@ -33,6 +33,7 @@ from lowmere.runtime.pki.authority import public_der
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.runtime.pki.tls_transport import TlsTransport
 from lowmere.runtime.pki.websocket import receive_bytes
+from lowmere.runtime.tcp_info import TcpInfo, tcp_info
 
 log = logging.getLogger(__name__)
 
@@ -172,6 +173,10 @@ class PeerSocket:
         else:
             self._transport.write(framed)
 
+    def tcp_info(self) -> TcpInfo | None:
+        """The connection's progress, if that is known."""
+        return tcp_info(self._transport)
+
     def close(self) -> None:
         """Drop the connection at once, with anything that is unsent."""
         self._transport.abort()
@@ -302,7 +307,7 @@ async def serve(
                 admit()
                 if isinstance(transport, TlsTransport):
                     transport.read_eagerly()
-                stream = Wire(websocket.send_bytes, partial(receive_bytes, websocket))
+                stream = Wire(websocket.send_bytes, partial(receive_bytes, websocket), connection.tcp_info)
                 with contextlib.closing(connection):
                     await workers.serve(connection.fingerprint, stream)
             elif feeder_id is None:

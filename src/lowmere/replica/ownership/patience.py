@@ -14,6 +14,14 @@ from lowmere.replica.ownership.placement import WorkerId
 
 SLOW_MARGIN, SLOW_SILENCES, SLOW_BEATS, MOST_SILENT_BEATS = 4, 3, 120, 60
 LEAST_MISSED = 2  # beats, for a silence
+# Round trips that grow by more than FULL_S show a full queue on the way. That drops packets, and TCP waits
+# twice as long before each repeat, so the peer may then be silent for FULL_TRIPS times the excess.
+FULL_S, FULL_TRIPS = 0.25, 32
+
+
+def beats_behind_queue(queued_s: float, beat_s: float) -> float:
+    """For how many beats a connection whose round trips have grown by `queued_s` may be silent."""
+    return min(FULL_TRIPS * (queued_s - FULL_S) / beat_s, MOST_SILENT_BEATS) if queued_s > FULL_S else 0.0
 
 
 class Patience:

@@ -43,6 +43,7 @@ from lowmere.replica.ownership.patience import Patience
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
+from lowmere.replica.relay.send_window import SendWindow
 from lowmere.replica.relay.sums import RelaySums
 from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.etcd.member_list import peer_hosts
@@ -86,6 +87,7 @@ class Relay:
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
         self.datagrams = DatagramPort(config, index, uptime_s)
+        self._window = SendWindow(lambda: self.datagrams.coalescer.peers())
         self.datagrams.coalescer.is_behind = lambda: any(w.link.is_behind for w in self._workers.values())
         self._kept.on_change.add(self._take_list)
 
@@ -261,6 +263,7 @@ class Relay:
                 client.sums.flush()
             client.worker = client.sums = None
             del worker.clients[client.session]
+            self._window.take_back(client.socket)
             worker.link.send(wire.Detach(client.session))
 
     def _drop(self, client: Client) -> None:
@@ -326,7 +329,7 @@ class Relay:
             case wire.Write():
                 for session in message.sessions:
                     if client := worker.clients.get(session):
-                        client.socket.write(message.framed)
+                        self._write(client, message.framed)
             case wire.Admit() if client := worker.clients.get(message.session):
                 client.socket.admit()
                 if (feeder := client.feeder) and feeder.owner:
@@ -336,6 +339,8 @@ class Relay:
             case wire.ForRelay() if sums := worker.sums.get((message.feeder_id, message.fence)):
                 sums.from_owner(message.message)
             case wire.HangUp() if client := worker.clients.get(message.session):
+                for framed in self._window.take_back(client.socket):
+                    client.socket.write(framed)
                 self._hang_up(client)
             case FarmNames() | Replies() if worker.claims:
                 self.datagrams.from_worker(worker.link, message)
@@ -343,6 +348,12 @@ class Relay:
                 worker.registered = message
             case wire.Claims():
                 self._take_claims(worker, message)
+
+    def _write(self, client: Client, framed: bytes) -> None:
+        if client.feeder and client.sends_datagrams:
+            self._window.write(client.socket, client.feeder.feeder_id, framed)
+        else:  # Its ticks come in its session, so nothing there may wait.
+            client.socket.write(framed)
 
     def _take_claims(self, worker: LinkedWorker, claims: wire.Claims) -> None:
         if claims.replica_list:  # Its farms must hear the list before any outcome that rests on it.

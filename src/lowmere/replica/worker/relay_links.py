@@ -26,6 +26,7 @@ from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.websocket import DialProgress, open_websocket, receive_bytes
+from lowmere.runtime.tcp_info import tcp_info
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +52,7 @@ def relay_connector(config: ReplicaConfig, index: int, kept: ReplicaListCache) -
     async def connect(address: str) -> AsyncIterator[Wire]:
         context = tls(int(time.time() // 3600))
         async with open_websocket(address, context, MAX_BATCH_BYTES, kept, WORKERS_PATH) as websocket:
-            yield Wire(websocket.send_bytes, partial(receive_bytes, websocket))
+            yield Wire(websocket.send_bytes, partial(receive_bytes, websocket), partial(tcp_info, websocket))
 
     return connect
 

@@ -69,6 +69,7 @@ class OwnerLiveSum:
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s = math.inf
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
+        self._retimed: set[str] = set()  # farms that have been sent a timing for a report, in this tick
         self._unheard: set[str] = set()  # since the takeover, until the next tick begins
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
 
@@ -200,7 +201,9 @@ class OwnerLiveSum:
             for site_id, report, age_s in reports
             if not self._take_report(now_s, site_id, report, age_s)
         ]
-        if mistimed:
+        # On a full link every report is late, and is repeated. To answer each would keep the link full.
+        if mistimed := [each for each in dict.fromkeys(mistimed) if each not in self._retimed]:
+            self._retimed.update(mistimed)
             self._send_timing(now_s, mistimed)
         if tick != self._clock.tick:
             self.deals.advance(now_s)
@@ -285,7 +288,7 @@ class OwnerLiveSum:
     def _begin_tick(self) -> None:
         """Farms that lost their relay with the last owner try another only once a signal is overdue."""
         self.deals.begin_tick(self._clock.tick)
-        self._repeat_due_s, self._untimed = math.inf, set()
+        self._repeat_due_s, self._untimed, self._retimed = math.inf, set(), set()
         unheard, self._unheard = self._unheard, set()
         until_s = self._clock.began_s + REPORT_WAIT_S + (FIRST_WAIT_S if unheard else 0.0)
         self._wait.begin(until_s, self._presence.answering() | unheard)
