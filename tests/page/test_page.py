@@ -325,6 +325,8 @@ def test_a_cap_that_no_round_has_checked_voids_the_awards_and_the_last_rounds_wo
         expect(safety).to_contain_text("At 50% of the cap now")
         expect(signal).to_contain_text("None is awarded")
         assert "under the EARLIER cap" in coop.run("status").stdout
+        (feeder,) = json.loads(coop.run("status", "--json").stdout)["feeders"]
+        assert feeder["orders"]["shares_until_round"] == feeder["last"]["round"] + 1
 
 
 def test_a_breach_of_a_cap_that_was_set_in_mid_hour_stays_in_the_chart(page, tmp_path):

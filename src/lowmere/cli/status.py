@@ -186,8 +186,6 @@ def _cap_line(feeder: "FeederHealth") -> str:
         line += f", cut from {feeder.nominal_cap_kw:g} kW by a temporary cap"
     if round := feeder.orders.shares_until_round:
         line += f"; farms keep to their shares until round {round} has been checked"
-    elif feeder.is_cap_unchecked:
-        line += "; farms keep to their shares until a round has checked it"
     return line
 
 

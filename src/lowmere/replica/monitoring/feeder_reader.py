@@ -125,6 +125,7 @@ class FeederReader:
             cap_kw = lowest_by_target_kw(int(now_s // CAP_STEP_S), caps).get(FEEDERS_IMPORT, nominal_kw)
             lowest_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
             checked_kw = decision.checked_caps_kw[interval % DAY] if decision else 0.0
+            is_unchecked = bool(lowest_kw < checked_kw * (1 - SHARE_ROUNDING))
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -136,7 +137,7 @@ class FeederReader:
                     late=progress.late,
                     silent=progress.silent,
                     in_fallback=sum(fallen),
-                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip.decided_round),
+                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip, is_unchecked),
                     last=last,
                     progress=progress.round,
                     reports=reports,
@@ -149,7 +150,7 @@ class FeederReader:
                     never_heard=_never_heard(acks.get(0, 0), farms, decision),
                     given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
                     metered=metered,
-                    is_cap_unchecked=bool(lowest_kw < checked_kw * (1 - SHARE_ROUNDING)),
+                    is_cap_unchecked=is_unchecked,
                     unseen=unseen,
                     faulty_farms=faulty_farms.get(feeder_id, {}),
                     revoked=self._listings.revoked[feeder_id],
@@ -237,7 +238,7 @@ class FeederReader:
         age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
         fence, orders = owner[1] if owner else None, feeder.orders
         live = record.live(fence, age_s, self._clock.now_s(), feeder.nominal_cap_kw)
-        if live.now and (feeder.is_cap_unchecked or orders.to_share or orders.shares_until_round):
+        if live.now and (orders.to_share or orders.shares_until_round):
             live = replace(live, now=replace(live.now, firm_room_kw=None, bold_room_kw=None))
         return replace(feeder, live=live)
 
@@ -265,8 +266,9 @@ def _means_fallback(settings: Settings, now_s: float, acknowledged_round: int) -
     return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
 
 
-def _in_force(orders: Overrides, version: int, decided_round: int) -> OrdersInForce:
+def _in_force(orders: Overrides, version: int, tip: Tip, is_cap_unchecked: bool) -> OrdersInForce:
     back = orders.going_back(version)
-    until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
+    through = max(orders.share_through, tip.decided_round * is_cap_unchecked)
+    until_round = through + 1 if through >= max(tip.decided_round, 1) else None
     is_held = back is not None and not orders.due_back(version)
     return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round, is_held)
