@@ -143,10 +143,10 @@ def usual_cap_kw(feeder: Feeder, direction: Direction, branch_id: str, site_id: 
     return sum(site.connection_kw[direction == "export"] for site in sites) * bool(site_id or branch_id)
 
 
-def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
-    """The lowest of a feeder's own cap on import and the temporary ones at any time in interval `now`."""
+def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap], branch_id: str = "") -> float:
+    """The lowest of a feeder's or a branch's own cap on import and the temporary ones in interval `now`."""
     steps = range(CAP_STEPS * now, CAP_STEPS * (now + 1))
-    own = (cap for cap in _known(caps, now) if cap.target == FEEDERS_IMPORT)
+    own = (cap for cap in _known(caps, now) if cap.target == ("import", branch_id, ""))
     return min([cap_kw, *(cap.kw_in(step) for cap in own for step in steps)])
 
 

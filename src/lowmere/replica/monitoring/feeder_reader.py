@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import DAY, SHARE_ROUNDING, Feeder
 from lowmere.core.grid.time import CAP_STEP_S, MAX_SKEW_S
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.caps import FEEDERS_IMPORT, cap_in_force_kw, lowest_by_target_kw
+from lowmere.core.protocol.caps import FEEDERS_IMPORT, TemporaryCap, cap_in_force_kw, lowest_by_target_kw
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.core.protocol.overrides import Overrides
@@ -123,9 +123,7 @@ class FeederReader:
             if is_behind and progress.is_held_with_too_few_farms:
                 held.add(feeder_id)
             cap_kw = lowest_by_target_kw(int(now_s // CAP_STEP_S), caps).get(FEEDERS_IMPORT, nominal_kw)
-            lowest_kw = cap_in_force_kw(interval := int(now_s // INTERVAL_S), nominal_kw, caps)
-            checked_kw = decision.checked_caps_kw[interval % DAY] if decision else 0.0
-            is_unchecked = bool(lowest_kw < checked_kw * (1 - SHARE_ROUNDING))
+            unchecked = _unchecked(decision, nominal_kw, caps, int(now_s // INTERVAL_S)) if decision else []
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -137,7 +135,7 @@ class FeederReader:
                     late=progress.late,
                     silent=progress.silent,
                     in_fallback=sum(fallen),
-                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip, is_unchecked),
+                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip, bool(unchecked)),
                     last=last,
                     progress=progress.round,
                     reports=reports,
@@ -150,7 +148,7 @@ class FeederReader:
                     never_heard=_never_heard(acks.get(0, 0), farms, decision),
                     given_up_by={by.name: each.reason for by, each in resigned.get(feeder_id, {}).items()},
                     metered=metered,
-                    is_cap_unchecked=is_unchecked,
+                    is_cap_unchecked="" in unchecked,
                     unseen=unseen,
                     faulty_farms=faulty_farms.get(feeder_id, {}),
                     revoked=self._listings.revoked[feeder_id],
@@ -264,6 +262,18 @@ def _never_heard(unacknowledged: int, farms: int, decision: LastDecision | None)
 def _means_fallback(settings: Settings, now_s: float, acknowledged_round: int) -> bool:
     silent_s = now_s - settings.start_of(acknowledged_round)
     return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
+
+
+def _unchecked(
+    decision: LastDecision, nominal_kw: float, caps: Sequence[TemporaryCap], now: int
+) -> list[str]:
+    """The branches, or "" for the feeder, whose caps in force are under those that the last round checked."""
+    return [
+        name
+        for name, checked_kw in decision.checked_caps_kw.items()
+        if cap_in_force_kw(now, math.inf if name else nominal_kw, caps, name)
+        < checked_kw[now % DAY] * (1 - SHARE_ROUNDING)
+    ]
 
 
 def _in_force(orders: Overrides, version: int, tip: Tip, is_cap_unchecked: bool) -> OrdersInForce:

@@ -12,10 +12,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.core.grid.arrays import Floats, unpack_slots
+from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.protocol.breakdown import checked_caps_kw
+from lowmere.core.limits.envelope import CapLimits
 from lowmere.core.protocol.codec import Malformed
 from lowmere.replica.monitoring.each_feeder import AT_ONCE, for_each
 from lowmere.replica.monitoring.health import (
@@ -40,7 +40,7 @@ class LastDecision(NamedTuple):
     decided_s: float
     version: int
     refusals: int
-    checked_caps_kw: Floats  # by slot; inf under a cut that no sum has checked
+    checked_caps_kw: dict[str, Floats]  # by summed branch, or "", and slot; inf under a cut with no check
     reserved_for_unheard: bool  # Some farm that its sum lacked had never declared its load.
     roster_revision: int  # that `unseen` is for
     unseen: UnseenRoom | None
@@ -134,7 +134,8 @@ class LastDecisions:
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
         ended = last.round - (not is_signed)  # Until a refusal is signed and copied, a rollback can undo it.
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, ended)
-        caps_kw = np.where(unpack_slots(evidence.limit.unchecked), np.inf, checked_caps_kw(evidence))
+        caps_kw = {"": _checked_kw(evidence.limit, evidence.nominal_cap_kw)}
+        caps_kw |= {name: _checked_kw(own, own.nominal_cap_kw) for name, own in evidence.limit.branches}
         rosters = (await client.read(Get(keys.roster)))[0] if roster_revision else []
         roster = value_of(rosters, Feeder, None)
         unseen = await asyncio.to_thread(unseen_room, roster, stored.head.merge_state) if roster else None
@@ -149,6 +150,10 @@ class LastDecisions:
             unseen,
         )
         return self._decisions[feeder_id]
+
+
+def _checked_kw(limits: CapLimits, nominal_kw: float) -> Floats:
+    return np.where(unpack_slots(limits.unchecked), np.inf, nominal_kw * unpack(limits.share_scale))
 
 
 def decision_age_s(decision: LastDecision, now_s: float) -> float:
