@@ -22,7 +22,7 @@ Nothing here was tried on hardware.
 | load of 20 kW | 38.9 → 37.7 | 40.0 → 40.0 | 40.0 → 40.0 |
 | 20 and 35 kW by turns | 31.0 → 28.9 | 32.0 → 32.0 | 30.1 → 29.9 |
 
-With a connection of 90 or 150 kW nothing changed.
+With a connection of 90 or 150 kW nothing changed. A study of 30 measured farms, whose figures are prompt, saved 0.943 of the optimum before and after.
 
 ## A fault that is shown after it has ended
 
@@ -35,6 +35,8 @@ With a connection of 90 or 150 kW nothing changed.
 | **An overrun is shown until the figure matches a command** | Chosen for 268, where a frozen figure had thawed and followed commands of 1 kW. The trial at a tenth of its power still ends only by a whole step |
 
 A battery that is still stalled is now not shown while it rests. One that overran, was mended and is then asked for nothing is still shown for 900 s, since nothing tells it from a broken one.
+
+**A sound battery accused.** Of 60 new harsh seeds from 1000, seed 1055 failed. After five minutes of refused writes, a late battery resumed the last setpoint that it had taken. The cross-check allowed only for the last that was sent. It now allows for both.
 
 ## An inverter with no timer, before a timed cap on export
 

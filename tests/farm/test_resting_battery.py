@@ -47,3 +47,17 @@ async def test_a_battery_that_ran_too_hard_is_shown_until_it_obeys_a_command_too
     ramp(rig, 100)
     assert all(await shown(rig, 300, 0)), "an idle battery shows nothing"
     assert not any((await shown(rig, 60, 1))[-10:]) and rig.program.loop.battery.health.is_faulty
+
+
+async def test_a_late_battery_that_resumes_the_last_command_that_it_took_is_not_accused(rig):
+    async def refuse(battery_kw, hold_s):
+        raise OSError("refused")
+
+    await rig.run(60)
+    held_kw, rig.command, rig.battery_kw = rig.battery_kw, refuse, 0.0
+    await rig.run(300, load_kw=0)
+    ramp(rig, 0)
+    await rig.run(3)
+    rig.battery_kw = held_kw  # Its timer is renewed, and the new setpoint has yet to arrive.
+    assert held_kw < -15 and not any(await shown(rig, 15, 0))
+    assert (await shown(rig, 60, 0))[-1], "but it must answer in time"

@@ -25,6 +25,7 @@ class CommandHistory:
         self.last = self.last_taken = Command(-math.inf, 0.0, -math.inf)
         self.inherited_kw = 0.0  # at which an earlier process left the battery running
         self._commands: deque[Command] = deque()
+        self._taken_before_kw = 0.0  # of the last command that was taken before those
 
     def add(self, command: Command) -> None:
         """Note a command, and forget those that no check needs."""
@@ -33,16 +34,19 @@ class CommandHistory:
         if command.ends_s > command.sent_s:
             self.last_taken = command
         while len(commands) > 1 and commands[1].sent_s < command.sent_s - KEPT_S:
-            commands.popleft()
+            if (old := commands.popleft()).ends_s > old.sent_s:
+                self._taken_before_kw = old.kw
             self.inherited_kw = 0.0
 
     def sent_kw(self, start_s: float) -> list[float]:
         """The setpoints that were sent from `start_s` on. One that failed may still have arrived."""
         return [each.kw for each in self._commands if each.sent_s >= start_s]
 
-    def stored_kw(self, at_s: float) -> float:
-        """The setpoint that the device held at this time, even if it had run out."""
-        return next((each.kw for each in reversed(self._commands) if each.sent_s < at_s), 0.0)
+    def stored_kw(self, at_s: float) -> list[float]:
+        """What the device may have held at this time, even if run out: the last taken, and the last sent."""
+        before = [each for each in self._commands if each.sent_s < at_s]
+        taken_kw = [self._taken_before_kw, *(each.kw for each in before if each.ends_s > each.sent_s)]
+        return [taken_kw[-1], *(each.kw for each in before[-1:])]
 
     def wanted_range_kw(self, start_s: float, end_s: float) -> tuple[float, float]:
         """The lowest and highest power that was wanted from `start_s` until just before `end_s`."""

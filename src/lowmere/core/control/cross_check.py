@@ -283,7 +283,7 @@ class CrossCheck:
         # Until it has had time to answer, it may still be doing what it did before it was first told.
         told_kw = [0.0 if is_known else recent[0].battery_kw, 0.0, *(each.told_kw for each in recent)]
         told_kw += self._commands.sent_kw(start_s)  # A silent meter leaves gaps.
-        told_kw.append(self._commands.stored_kw(start_s))  # A renewed timer runs it until the next arrives.
+        told_kw += self._commands.stored_kw(start_s)  # A renewed timer runs it until the next arrives.
         least_kw, most_kw = (1 + MATCH) * min(told_kw), (1 + MATCH) * max(told_kw)
         if least_kw - self._least_step_kw <= now.battery_kw <= most_kw + self._least_step_kw:
             return None
