@@ -15,6 +15,7 @@ from lowmere.client.session import Session
 from lowmere.client.silence import LONGEST_WAIT_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Replies
+from lowmere.core.protocol.datagrams.probes import Probes
 from lowmere.core.protocol.messages import Ping, Pong, Welcome
 from lowmere.core.protocol.relay.messages import Asking
 from lowmere.replica.link import batches
@@ -159,6 +160,34 @@ async def test_a_farm_dials_only_for_a_relay_that_datagrams_show_to_have_failed_
     assert at_s < 3 and address in "ab"
     assert 10 < (await dials_after_a_late_ping([], pong_s=3600.0))[0][0] < 14  # Its TCP alone may be cut.
     assert (await dials_after_a_late_ping(None, pong_s=3600.0))[0][0] < 3
+
+
+async def test_a_farm_whose_handshake_was_slow_leaves_a_failed_relay_once_its_first_probe_shows_that():
+    loop, inbox, greeted_s, probes = asyncio.get_running_loop(), asyncio.Queue(), [], Probes()
+
+    async def send(message):
+        if message == "hello":
+            greeted_s.append(loop.time())
+            inbox.put_nowait(Welcome(1, 5.0, ()))
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        await asyncio.sleep(0.1 if greeted_s else 24)
+        yield Connection(send, inbox.get)
+
+    def find_better(address):
+        if probes.is_due(loop.time()):
+            probes.asked(loop.time())
+            loop.call_later(0.05, lambda: probes.answered(loop.time(), "another"))
+        return probes.better_than(loop.time(), address)
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=lambda: True)
+    session = Session("abcde", dial, farm, 5.0)
+    session.find_better, session.is_way_slow = find_better, lambda: probes.is_way_slow
+    running = asyncio.create_task(session.run())
+    await asyncio.sleep(200)
+    running.cancel()
+    assert greeted_s[1] - greeted_s[0] < 20
 
 
 @pytest.mark.parametrize(

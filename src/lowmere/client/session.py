@@ -32,6 +32,7 @@ MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
 SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show that the relay has failed
 SLOW_WAY_S = 90.0  # at most, while they show that the way to every relay is slow
+PROBE_LOOK_S = 2.5  # at most between those, so that a probe's answers are seen before the next is sent
 QUEUED = 4  # between probes of a live relay at which a dial waits; in multiples of the patience
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
@@ -368,9 +369,11 @@ class Session:
         """
         turn_s, look_s = self.pacing.turn_s(has_connection=False), answer_s / 4
         look, spare_s, slow_way_s = 0, min(SLOW_LOOKS * look_s, SLOW_WAY_S), SLOW_WAY_S
+        wait_s = look_s
         # If no replica can be reached, the fault may be our own line's. If they are slow, so may ours be.
         while look < 8 or (self._dials.has_reached and look * look_s < LONGEST_WAIT_S):
-            await asyncio.sleep(look_s)
+            await (asyncio.sleep(wait_s) if look < 4 else self._dials.wait(wait_s))
+            waited_s, wait_s = wait_s, min(look_s, PROBE_LOOK_S)
             if self._limits.heard_s >= pinged_s:
                 self._dials.close()
                 return True
@@ -381,11 +384,12 @@ class Session:
                 self._dials.start(self._random.choice(better), self._limits.patience_s, is_alive=True)
                 look = 4
             elif better is not None and min(spare_s, slow_way_s) > 0:
-                spare_s, slow_way_s = spare_s - look_s * (not self.is_way_slow()), slow_way_s - look_s
+                spare_s, slow_way_s = spare_s - waited_s * (not self.is_way_slow()), slow_way_s - waited_s
             elif (look := look + 1) >= 4 and self._dials.has_answer:
                 break
             elif look == 2 or look % 4 == 0:
                 self._dial_next(but=address if look < 8 else "")
+            wait_s = look_s if look else wait_s
         self.pacing.within_s = 0.0
         return False
 
