@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
@@ -96,6 +97,17 @@ async def test_a_relay_answers_pings_while_the_owner_is_silent(scene):
     scene.farms[0].say(Ping(1.0))
     await settle()
     assert scene.farms[0].of_kind(Pong) == [Pong()]
+
+
+@pytest.mark.parametrize(("bytes_per_s", "is_spread"), [(1e3, True), (1e9, False)])
+async def test_only_a_relay_on_a_narrow_link_asks_farms_to_spread_their_pings(scene, bytes_per_s, is_spread):
+    (relay := scene.network.relays["a"])._window.rate.bytes_per_s = bytes_per_s
+    watch = asyncio.create_task(relay.keep_watch())
+    await asyncio.sleep(1.5 * relay._beat_s + 0.25)
+    watch.cancel()
+    scene.farms[0].say(Ping())
+    await settle()
+    assert (scene.farms[0].of_kind(Pong)[-1].rest_s > PERIOD_S) == is_spread
 
 
 async def test_only_the_owner_answers_a_ping_that_dates_signals(scene):

@@ -12,6 +12,7 @@ import pytest
 from lowmere.core.protocol.messages import Check
 from lowmere.core.protocol.settings import Timings
 from lowmere.replica.link.gateway import frame
+from lowmere.replica.relay.send_rate import KEPT_S
 from lowmere.replica.relay.send_window import SHARE_BYTES, SendWindow
 from lowmere.runtime.tcp_info import TcpInfo, tcp_info
 from tests.schedules.loop import JumpingLoop
@@ -122,6 +123,17 @@ async def test_checks_go_slowly_enough_for_their_shares_which_are_longer_and_com
             assert await broadcast_s(windows, lines, framed) < Timings().check_window_s / 2
             await asyncio.sleep(60)
     assert link.dropped < 0.15 * 3 * 900 * SHARE_BYTES / PACKET
+
+
+@in_virtual_time
+async def test_a_link_that_has_been_widened_is_paced_no_more_after_some_hours():
+    link, windows = Queue(3e6 / 8), [SendWindow(lambda: 900)]
+    lines = [Line(link) for _ in range(900)]
+    await broadcast_s(windows, lines)
+    assert windows[0].rate.bytes_per_s < 2 * link.bytes_per_s
+    link.bytes_per_s = WIDE
+    await asyncio.sleep(KEPT_S)
+    assert await broadcast_s(windows, lines) < 10 * 0.05
 
 
 @in_virtual_time

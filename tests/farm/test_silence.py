@@ -39,3 +39,11 @@ def test_a_crowded_relay_can_space_out_a_waiting_farms_pings_by_up_to_a_tick(ask
     assert limits.waits_s(100.0, True) == pytest.approx((silence_s, 2.0))
     limits.connected(101.0)
     assert limits.waits_s(101.0, True) == (1.0, 2.0)
+
+
+def test_behind_a_narrow_link_a_farm_waits_its_turn_to_ping_for_each_overdue_message():
+    limits = SilenceLimits(5.0)
+    limits.take_rest(3600, place=0.7)
+    for overdue_s in 50.0, 100.0:
+        limits.waits_s(overdue_s - 1, False)
+        assert [limits.waits_s(overdue_s + later_s, True)[0] for later_s in (0, 3)] == [overdue_s + 7] * 2

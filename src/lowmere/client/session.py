@@ -300,7 +300,7 @@ class Session:
             is_tick = isinstance(message, messages.Signal | Poll | Sealed)
             self._limits.heard(_now_s(), is_tick=is_tick, is_pong=isinstance(message, messages.Pong))
             if isinstance(message, messages.Pong) and not message.fence:
-                self._limits.asked_rest_s = message.rest_s
+                self._limits.take_rest(message.rest_s, place=self._salt[0] / 256)
             if reply:
                 await connection.send(reply)
 

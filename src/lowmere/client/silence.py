@@ -34,6 +34,8 @@ class SilenceLimits:
         self.asked_rest_s = (
             0  # by a crowded relay, between pings. A tick that is overdue does not wait for it.
         )
+        self._turn_s = 0.0  # Behind a narrow link, a message is overdue for so long before this farm pings.
+        self._turn_ends_s = -math.inf  # while one is
         self._signalled_s = self._owed_s = -math.inf  # when a tick last came, and a message was last due
         self._pings = 0  # since anything but their answers came
         self._pinged_s, self._is_answered, self._trip_s = -math.inf, True, 0.0  # of the last ping
@@ -43,6 +45,10 @@ class SilenceLimits:
     def set_patience(self, patience_s: float) -> None:
         """Go by an owner's figure, within bounds."""
         self.patience_s = min(max(patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
+
+    def take_rest(self, rest_s: int, place: float) -> None:
+        """Go by a relay's `Pong`. `place` is this farm's among all, from 0 to 1."""
+        self.asked_rest_s, self._turn_s = rest_s, place * min(max(rest_s - PERIOD_S, 0), PERIOD_S)
 
     def shook_hands(self, now_s: float, took_s: float) -> None:
         """Note how long a handshake took. On a link that is full, an answer takes about as long."""
@@ -57,7 +63,7 @@ class SilenceLimits:
 
     def connected(self, now_s: float) -> None:
         """Note a new connection."""
-        self._is_answered, self._trip_s, self.asked_rest_s = True, 0.0, 0
+        self._is_answered, self._trip_s, self.asked_rest_s, self._turn_s = True, 0.0, 0, 0.0
         self.heard(now_s)
 
     def pinged(self, now_s: float) -> None:
@@ -93,11 +99,14 @@ class SilenceLimits:
         late_s, is_ticking = max(LATE_S, LATE * self.patience_s), now_s < self._signalled_s + LIFE_S
         silence_s = PERIOD_S + late_s if is_ticking else IDLE_PING_S
         if is_owed_a_message := is_owed_a_message or self.is_doubted:
-            asked_s = self._pinged_s + min(self.asked_rest_s, PERIOD_S) - self.heard_s
+            if self._turn_s and self._turn_ends_s == -math.inf:
+                self._turn_ends_s = now_s + self._turn_s
+            asked_s = max(self._pinged_s + min(self.asked_rest_s, PERIOD_S), self._turn_ends_s) - self.heard_s
             silence_s = min(silence_s, max(min(self.patience_s, late_s * PING_BACKOFF**self._pings), asked_s))
             self._owed_s = now_s
         elif now_s > self._owed_s + self.patience_s:  # The line has carried all that was due.
             self._stretch = 1.0
+        self._turn_ends_s = self._turn_ends_s if is_owed_a_message else -math.inf
         answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
         rested_s = self._pinged_s + min(REST_TRIPS * self._trip_s, 2 * self.patience_s)
         answer_s = max(answer_s * self._stretch, min(ANSWER_TRIPS * self._trip_s, self.patience_s))

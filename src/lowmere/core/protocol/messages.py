@@ -118,7 +118,9 @@ class Pong(Message, frozen=True):
     echo_s: float | None = None  # the ping's `uptime_s`
     fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
     uptime_s: float = 0.0  # the owner's
-    rest_s: Number = 0  # A relay's has only this: the time that it asks each farm to leave between pings.
+    # A relay's has only this: the time that it asks each farm to leave between pings, up to a tick. Farms
+    # spread their first pings for an overdue message over any excess, which is for a narrow link.
+    rest_s: Number = 0
 
 
 class Rejected(Message, frozen=True):

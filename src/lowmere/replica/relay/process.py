@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NoReturn
 
+from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.datagrams.messages import FarmNames, OffersDatagrams, Replies, Sealed
 from lowmere.core.protocol.messages import (
@@ -55,6 +56,7 @@ SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
 LOADING_BEATS = 120  # or while a worker is loading their feeder, since no other relay has an owner either
 PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
+PING_BYTES, PINGS_PART = 400, 0.1  # with its answer and all headers; and the most of a narrow link for them
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
 
 
@@ -121,7 +123,9 @@ class Relay:
             await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
             self.datagrams.follow_list(self._kept.refresh().number)
             farms = sum(len(feeder.farms) for feeder in self._feeders.values())
-            self._pong = frame(Pong(rest_s=farms // PINGS_PER_S))
+            spread_s = int(farms * PING_BYTES / (PINGS_PART * self._window.rate.bytes_per_s))
+            rest_s = PERIOD_S + spread_s if spread_s else min(farms // PINGS_PER_S, PERIOD_S)
+            self._pong = frame(Pong(rest_s=int(rest_s)))
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
             is_in_minority = self._is_in_minority()
             for feeder in [each for each in self._feeders.values() if is_in_minority or not each.owner]:

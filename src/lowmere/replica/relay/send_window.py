@@ -87,7 +87,7 @@ class SendWindow:
 
     def __init__(self, farms: Callable[[], int]) -> None:
         self._farms, self._places = farms, FIRST_PLACES
-        self._trip, self._rate = _UsualTrip(), SendRate()
+        self._trip, self.rate = _UsualTrip(), SendRate()
         self._flying: set[Line] = set()
         self._looks: dict[int, list[_Flight]] = {}  # by the STEP_S at which they are next looked at
         self._held: dict[Line, list[bytes]] = {}
@@ -100,7 +100,7 @@ class SendWindow:
         elif len(framed) < LONG_BYTES:
             line.write(framed)
         elif line in self._flying:
-            self._rate.spend(_now_s(), _load_bytes(framed))
+            self.rate.spend(_now_s(), _load_bytes(framed))
             line.write(framed)
         else:
             self._held[line] = [framed]
@@ -113,8 +113,8 @@ class SendWindow:
 
     def _send_held(self) -> None:
         while self._queues and self._has_room():
-            if _now_s() < self._rate.free_s:
-                self._looks_at(self._rate.free_s)
+            if _now_s() < self.rate.free_s:
+                self._looks_at(self.rate.free_s)
                 return
             queue = self._queues.pop(feeder_id := next(iter(self._queues)))
             if frames := self.take_back(line := queue.popleft()):
@@ -132,7 +132,7 @@ class SendWindow:
                 line, info, size_bytes, now_s, self._trip.at_most_s(now_s, info.least_trip_us / 1e6)
             )
             self._flying.add(line)
-            self._rate.spend(now_s, size_bytes)
+            self.rate.spend(now_s, size_bytes)
             self._looks_at(flight.look_s).append(flight)
         for framed in frames:
             line.write(framed)
@@ -170,12 +170,12 @@ class SendWindow:
             return LATE if info else 0.0
         was_resent = info.resent_packets > before.resent_packets
         if not (was_resent or is_unfinished or flight.delay_s >= LATE_S):
-            self._rate.came_in_time()
+            self.rate.came_in_time()
             return PROMPT if flight.delay_s < PROMPT_S else IN_TIME
         if self._held:
             bytes_per_s = self._places * flight.size_bytes / (flight.trip_s + max(flight.delay_s, LATE_S))
             least = self._fewest_places() * PLACE_BYTES_PER_S
-            self._rate.came_late(_now_s(), flight.sent_s, bytes_per_s, least)
+            self.rate.came_late(_now_s(), flight.sent_s, bytes_per_s, least)
         return RESENT if was_resent else LATE
 
 
