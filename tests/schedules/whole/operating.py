@@ -61,9 +61,10 @@ class Operator:
     async def add_cap(self, cap_kw: float, end: str | None = None) -> None:
         await self.change("cap", cap_kw, f"{FEEDER}/caps", {"cap_kw": cap_kw} | ({"end": end} if end else {}))
 
-    async def add_branch_cap(self, branch_id: str, cap_kw: float) -> None:
-        body = {"cap_kw": cap_kw, "branch_id": branch_id}
-        await self.change(f"branch {branch_id}", cap_kw, f"{FEEDER}/caps", body)
+    async def add_branch_cap(self, branch_id: str, cap_kw: float, direction: str = "import") -> None:
+        body = _on(cap_kw, direction) | {"branch_id": branch_id}
+        name = "export " * (direction == "export") + f"branch {branch_id}"
+        await self.change(name, cap_kw, f"{FEEDER}/caps", body)
 
     async def add_export_cap(self, cap_kw: float) -> None:
         await self.change("export", cap_kw, f"{FEEDER}/caps?insist=true", _on(cap_kw, "export"))

@@ -6,13 +6,14 @@ import pytest
 
 from tests.schedules.whole import plant
 from tests.schedules.whole.harsh import drawn_harsh
-from tests.schedules.whole.scenario import Scenario
+from tests.schedules.whole.scenario import Fault, Scenario
 from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.visits import until, watch
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
 POLE = "farm-00", "farm-01", "farm-02"
+MILL = "farm-03", "farm-04", "farm-05"
 
 
 def draw_kw(world: World, farms: tuple[str, ...]) -> float:
@@ -46,3 +47,48 @@ def test_farms_that_hear_a_round_open_with_a_higher_limit_and_then_only_datagram
     for site_id in POLE:  # Only they charge, so no other cap binds.
         world.yards[site_id].stored_kwh = 10.0
     assert not world.run(errand).breach
+
+
+def mills_export_kw(world: World) -> float:
+    """What the limits that its farms go by let the branch export."""
+    heard = {each: world.farms[each].round_client.machine.limits.outlook for each in MILL}
+    return sum(own.site_limit_kw(each, "export", own.now, 1)[0] for each, own in heard.items())
+
+
+async def next_outcome(world: World) -> None:
+    machines = [world.farms[each].round_client.machine for each in MILL]
+    last = machines[0].heard_round
+    await until(lambda: all(each.heard_round > last for each in machines), 2 * world.scenario.round_s)
+
+
+def test_a_branch_goes_on_exporting_after_a_takeover_in_the_round_in_which_its_cap_fell():
+    async def errand(world: World) -> None:
+        await next_outcome(world)
+        await world.operator.add_branch_cap("mill", 60.0, "export")
+        await until(lambda: mills_export_kw(world) == pytest.approx(60), 10)
+        owner = world.owner
+        await world.faults.play(Fault(0, "power_cut", "owner", "same", float("inf")))
+        await until(lambda: world.owner != owner)
+        seen_kw = await watch(lambda: mills_export_kw(world), 30)
+        assert max(seen_kw) <= 60.01 and seen_kw[-1] == pytest.approx(60)
+
+    assert not World(Scenario((), plant.TREE, round_s=120, beat_s=2)).run(errand).breach
+
+
+def test_a_branchs_export_cap_holds_if_it_is_cancelled_and_set_again_with_a_farm_cut_off_in_between():
+    async def errand(world: World) -> None:
+        await world.operator.add_branch_cap("mill", 60.0, "export")
+        await next_outcome(world)
+        await next_outcome(world)
+        await world.operator.cancel_caps()
+        await asyncio.sleep(3)
+        cut = asyncio.create_task(world.faults.play(Fault(0, "partition", MILL[0], "everything", 40)))
+        await asyncio.sleep(30)
+        await world.operator.add_branch_cap("mill", 60.0, "export")
+        await asyncio.sleep(3)
+        assert mills_export_kw(world) == pytest.approx(60)
+        await cut
+        await world.operator.cancel_caps()
+        await until(lambda: mills_export_kw(world) == pytest.approx(100), world.scenario.round_s)
+
+    assert not World(Scenario((), plant.TREE, round_s=120, beat_s=2)).run(errand).breach

@@ -106,8 +106,8 @@ class SimulatedFarm:
 
     def has_yet_to_hear(self, outlook: RoundInputs | None) -> bool:
         """Whether it is connected, and doesn't know these caps."""
-        heard = self.round_client.machine.limits.outlook
-        if not (outlook and heard and self.link.to_owner):
+        saved = self.round_client.machine.trust.saved
+        if not (outlook and (heard := saved.revised or saved.outlook) and self.link.to_owner):
             return False
         return _caps_in(heard) != _caps_in(outlook.for_farm(self.round_client.machine.site.site_id))
 

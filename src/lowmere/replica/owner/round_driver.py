@@ -89,6 +89,12 @@ class RoundDriver:
         finally:
             counting.cancel()
 
+    async def _rest(self, until_s: float) -> None:
+        if not self._changes.are_unread:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None if until_s == math.inf else until_s - self._now()):
+                    await self.wakeup.wait()
+
     async def run(self, machine: RoundMachine, first_count: asyncio.Task[None]) -> None:
         """Once the last outcome's votes are in: store each entry that the machine asks for, and tell it."""
         await self._take_news_until(first_count, machine)
@@ -98,12 +104,9 @@ class RoundDriver:
                 await asyncio.sleep(EARLY_LOOK_S)
                 continue
             entry = machine.advance(self._now())
+            self._changes.note_gathering(machine)
             if entry is None:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        None if machine.wake_s == math.inf else machine.wake_s - self._now()
-                    ):
-                        await self.wakeup.wait()
+                await self._rest(machine.wake_s)
                 continue
             if self._fault_hook:
                 await self._fault_hook(self._feeder_id, entry, False)

@@ -1,5 +1,8 @@
 """Which limits bind a farm at each moment: its version's, or those of fallback (P4)."""
 
+from functools import lru_cache
+
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools
@@ -34,8 +37,11 @@ class LimitSelector:
 
     @property
     def outlook(self) -> RoundInputs | None:
-        """The newest prices and caps that it has heard."""
-        return self._trust.saved.revised or self._trust.saved.outlook
+        """The newest prices and caps that it has heard. Its parts of branches' caps rise only by rounds."""
+        opened, revised = self._trust.saved.outlook, self._trust.saved.revised
+        if opened and revised and (opened.charge_limits or opened.site_limits):
+            return _with_opened_parts(revised, opened)
+        return revised or opened
 
     @property
     def is_sent_to_share(self) -> bool:
@@ -108,13 +114,17 @@ class LimitSelector:
         has_prices = prices(outlook, now, 1)  # The usual ones must not prolong them.
         if outlook and has_prices and (fallback or self._usual_prices.are_plausible):
             outlook = self._usual_prices.after(outlook)
-        if (
-            outlook
-            and (opened := self._trust.saved.outlook)
-            and opened.charge_limits
-            and self._trust.saved.revised
-        ):
-            # The owner signals it by what the round opened with, so no revision may raise that.
-            outlook = replace(outlook, charge_limits=(*opened.charge_limits, *(outlook.charge_limits or ())))
         bids = self._trust.saved.bids.get(outcome.round)
         return ActiveLimits(policy, limit, outlook, fallback, has_missed_round, bids)
+
+
+@lru_cache(maxsize=64)
+def _with_opened_parts(revised: RoundInputs, opened: RoundInputs) -> RoundInputs:
+    """Owners count on a farm to hold no more than its round opened with, so no revision may raise that."""
+    on_export = (each for each in opened.site_limits or () if each.branch_id)
+    on_charging = *(opened.charge_limits or ()), *(revised.charge_limits or ())
+    return replace(
+        revised,
+        site_limits=tuple(dict.fromkeys((*(revised.site_limits or ()), *on_export))) or UNSET,
+        charge_limits=tuple(dict.fromkeys(on_charging)) or UNSET,
+    )

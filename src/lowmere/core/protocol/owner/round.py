@@ -124,6 +124,11 @@ class RoundMachine:
         return self._attempts.session
 
     @property
+    def has_gathered(self) -> bool:
+        """Whether the last owner's farms have had their time to find this one, as of the last `advance`."""
+        return self._gathering.uploads_close_s < math.inf
+
+    @property
     def wake_s(self) -> float:
         """When `advance` is next due, if nothing happens before."""
         return self._timer.wake_s
