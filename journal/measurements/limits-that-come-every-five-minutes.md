@@ -13,6 +13,8 @@ A feeder was sent a new envelope every 5 minutes for 12 hours, through the API's
 
 An operator's cap that began within about an hour ordered the whole feeder to its shares until the next round, even if it was on one branch, lasted 5 minutes, or was no lower than before. OpenADR had [dropped that order](../decisions/openadr-limits-in-five-minute-steps.md), since farms go to their shares by themselves while a cap is under the checked one. Now the API has too. A tighter roster still gives it.
 
+The simulators went on giving the order, and marked a farm as in fallback only under one. They now do as the API does, and `lowmere verify` holds each farm to its scaled share under any lower cap that it has heard of.
+
 What is left is ORD-4 itself. Keeping awards under a fresh signal would mend it, and would change that promise, so it is a known issue.
 
 **Replaced tests.** The case of a temporary cap in `test_a_cap_sends_farms_to_their_shares_through_a_round_that_was_opened_early` asked for the order. It now asks that a farm is in fallback through such a round. The check of the promises set ever higher caps, and expects fallback under each. It now sets ever lower ones from the same range, and its rule is unchanged.

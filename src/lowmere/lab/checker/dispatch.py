@@ -11,9 +11,11 @@ from msgspec.structs import asdict, replace
 from lowmere.core.grid.arrays import Floats, unpack, unpack_slots
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.core.limits.scales import BID_SPAN
+from lowmere.core.protocol.messages import NewRoundInputs, Open
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.lab.checker.bids import BidBounds
+from lowmere.lab.checker.heard_caps import HeardCaps
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
@@ -55,13 +57,19 @@ class DispatchCheck:
         self._booted_s = booted_s
         self.bids: dict[int, BidBounds] = {}  # by round, where its bids were in the sum
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
-        self._is_newly_ordered = False  # sent to its share in this interval
+        self._is_newly_ordered = False  # sent to its share, or told of new caps, in this interval
+        self._caps = HeardCaps()
         self._site, self._meter, self._operated, self._report = site, meter, operated, report
 
     def send_to_share(self, round: int) -> None:
         """Notes that the farm heard an order to fall back, which holds through this round's outcome."""
         self._is_newly_ordered = True
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
+
+    def hear_caps(self, message: Open | NewRoundInputs) -> None:
+        """Notes the caps that the farm heard."""
+        self._is_newly_ordered |= isinstance(message, NewRoundInputs)
+        self._caps.hear(message)
 
     def judge_steps(self, run: SteppedRun, round: int) -> list[Signal]:
         """Judges a run of control steps, during which only the signal changed. Returns the new signals."""
@@ -103,9 +111,7 @@ class DispatchCheck:
             self._report.notes["dispatches by farms that had been sent to their shares"] += 1
         due = ordered or self._falls_back_by_itself(event.interval)
         due = all(each for _, each in stepped_as) if stepped_as else due
-        may_be_either = (
-            is_newly_ordered and ordered and not is_cut_off(self._rounds_of_silence(event.interval))
-        )
+        may_be_either = is_newly_ordered and due and not is_cut_off(self._rounds_of_silence(event.interval))
         if self._site.battery.kw or not may_be_either:
             rules.fallback_seen(event.site_id, round, fallback, due, exact=True)
         if self.wrong_clock:
@@ -116,9 +122,12 @@ class DispatchCheck:
             self._judge_share(event, round, where)
 
     def _falls_back_by_itself(self, interval: int) -> bool:
-        """Whether it is cut off, or its outcome says that no sum has checked the cap."""
+        """Whether it is cut off, or no sum has checked the cap, by its outcome or by what it has heard."""
         is_unchecked = any(unpack_slots(each.limit.unchecked)[interval % DAY] for each in self._outcomes())
-        return is_unchecked or is_cut_off(self._rounds_of_silence(interval))
+        return is_unchecked or is_cut_off(self._rounds_of_silence(interval)) or bool(self._cuts(interval))
+
+    def _cuts(self, interval: int) -> list[float]:
+        return list(self._caps.cuts(self.outcome.limit, self.branches, interval)) if self.outcome else []
 
     def _is_ordered_to_share(self, round: int) -> bool:
         """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""
@@ -140,7 +149,7 @@ class DispatchCheck:
         scale = min(
             (unpack(each.limit.share_scale)[interval % DAY] for each in self._outcomes()), default=1.0
         )
-        return float(scale * self._site.share_kw)
+        return float(min([scale, *self._cuts(interval)]) * self._site.share_kw)
 
     def _outcomes(self) -> list[Outcome]:
         """Its outcome, and the same with the limits of each branch above it in place of the feeder's."""

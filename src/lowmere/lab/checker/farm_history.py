@@ -26,6 +26,7 @@ from lowmere.core.protocol.messages import (
     FallBack,
     MaskedShare,
     MaskTotal,
+    NewRoundInputs,
     Open,
     Query,
     Receipt,
@@ -289,6 +290,9 @@ class FarmHistory:
         match got := self._data.large(event.message):
             case Open():
                 self._dispatches.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
+                self._dispatches.hear_caps(got)
+            case NewRoundInputs():
+                self._dispatches.hear_caps(got)
             case Check():
                 self._checks.setdefault((got.round, got.attempt), got)
                 if held := self._dispatches.outcome:

@@ -49,7 +49,7 @@ class OperatorActions:
         sudden: Iterable[int] = (),
         obeys_late: bool = False,
     ) -> None:
-        """`sudden` has the rounds in which a cap of the fleet folder's sent the farms to their shares.
+        """`sudden` has the rounds in which a fleet folder's cap ordered farms to their shares, as in 0.6.0.
 
         `obeys_late` says that the faults file delays the feeder's batteries.
         """

@@ -41,9 +41,9 @@ from lowmere.lab.run.store_records import last_change_revision, last_look, read_
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_holidays, put_tariff
-from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable, revision_of
+from lowmere.store.client import Client, Put, StoreUnavailable
 from lowmere.store.credentials import Register, read_register
-from lowmere.store.feeder_log import overrides_in, persist, read_evidence
+from lowmere.store.feeder_log import persist, read_evidence
 
 log = logging.getLogger(__name__)
 
@@ -174,9 +174,8 @@ class Runner:
                 replace(cap, announced=min(cap.announced, first)) if cap.announced <= interval else cap
                 for cap in temporary_caps(self._fleet, feeder.feeder_id)
             ]
-            share_through = self._round if announced[feeder.feeder_id] else 0
             with contextlib.suppress(StoreUnavailable):
-                await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps, share_through))
+                await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps))
                 outlook = outlook_at(first, feeder.cap_kw, (), caps)
                 outlooks[feeder.feeder_id] = for_farms(
                     with_other_caps(outlook, feeder, caps, first), feeder, b"", ()
@@ -358,15 +357,8 @@ class Runner:
         self.notes.append(f"round {self._round}: {what}")
 
 
-async def _store_caps(feeder_id: str, caps: list[TemporaryCap], share_through: int, client: Client) -> None:
-    keys = layout.FeederKeys(feeder_id)
-    while True:  # An operator may be giving orders too.
-        (stored,) = await client.read(Get(keys.orders))
-        orders = overrides_in(stored)
-        orders = replace(orders, share_through=max(orders.share_through, share_through))
-        writes = Put(keys.caps, encode(caps)), Put(keys.orders, encode(orders)), Put(layout.NOTICE, b"")
-        if (await client.txn([RevisionIs(keys.orders, revision_of(stored))], writes)).succeeded:
-            return
+async def _store_caps(feeder_id: str, caps: list[TemporaryCap], client: Client) -> None:
+    await client.txn((), [Put(layout.FeederKeys(feeder_id).caps, encode(caps)), Put(layout.NOTICE, b"")])
 
 
 def on_our_clock(adoption: control.Adoption) -> control.Adoption:

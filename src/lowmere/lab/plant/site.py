@@ -159,7 +159,8 @@ class SimulatedSite:
 
     def note_version(self, machine: FarmMachine, moment: Clocks) -> None:
         """Note the version that it runs. An interval counts as in fallback only if all of it was."""
-        if not (is_in_fallback := machine.limits.in_fallback(moment)) or self._running[1]:
+        is_in_fallback = machine.limits.in_fallback(moment) or machine.limits.is_under_unchecked_cut(moment)
+        if not is_in_fallback or self._running[1]:
             self._running = machine.limits.running_version(moment), is_in_fallback
 
 

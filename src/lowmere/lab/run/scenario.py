@@ -4,7 +4,6 @@ import hashlib
 
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.core.grid.time import INTERVAL_S, Timetable
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.settings import Prices
@@ -69,16 +68,8 @@ def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:
     ]
 
 
-def announced_in_mid_round(fleet: Fleet, interval: int) -> dict[str, bool]:
-    """The feeders that get a new cap in this interval, unless a round starts with it.
-
-    For each, whether the cap starts before the next round can check it, so that farms go to their shares.
-    """
-    timetable = Timetable(first_interval_of(fleet, 1) * INTERVAL_S, INTERVALS_PER_HOUR * INTERVAL_S)
-    round = timetable.round_at(interval * INTERVAL_S)
-    if interval == first_interval_of(fleet, round):
-        return {}
-    caps = [cap for cap in fleet.caps if cap.announced == interval < cap.end]
-    checked = (cap for cap in caps if cap.direction == "import" and not cap.site_id)
-    sudden = {cap.feeder_id for cap in checked if cap.start * INTERVAL_S < timetable.checked_by(round + 1)}
-    return {cap.feeder_id: cap.feeder_id in sudden for cap in caps}
+def announced_in_mid_round(fleet: Fleet, interval: int) -> list[str]:
+    """The feeders that get a new cap in this interval, unless a round starts with it."""
+    if (interval - first_interval_of(fleet, 1)) % INTERVALS_PER_HOUR == 0:
+        return []
+    return sorted({cap.feeder_id for cap in fleet.caps if cap.announced == interval < cap.end})

@@ -16,7 +16,6 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Identity
 from lowmere.core.protocol.merge import CheckedMerge
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
-from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.publisher import signed_alone
 from lowmere.core.protocol.owner.round_config import RoundConfig
 from lowmere.core.protocol.records import Decided
@@ -169,10 +168,8 @@ class Study:
 
     def _announce_caps(self, batches: FarmBatches, round: int, interval: int) -> None:
         """Do for a cap that is announced in mid-round what `lowmere caps add` and the owner would."""
-        for feeder_id, is_sudden in announced_in_mid_round(self._fleet, interval).items():
+        for feeder_id in announced_in_mid_round(self._fleet, interval):
             owner, caps = self._owners[feeder_id], temporary_caps(self._fleet, feeder_id)
-            if is_sudden:
-                owner.set_overrides(Overrides(share_through=round))
             first, feeder = first_interval_of(self._fleet, round), owner.config.feeder
             owner.revise(feeder, self._tariffs.outlook(first, feeder, caps, known_at=interval))
             self.live[feeder_id].follow(*owner.news())
