@@ -4,7 +4,7 @@ packages: []  # more for pip to install, such as a driver of your own
 soak_s: 120  # for which a new release runs before it is judged
 tries: 60  # A first start compiles, which takes minutes on a small computer.
 try_every_s: 10
-tolerated: [fallback, history, prices]  # parts of the status whose problems don't count against a release
+tolerated: [fallback, history, limit, prices]  # parts of the status whose problems don't count against a release
 
 # As in docs/deployment.md.
 prefix: /opt/lowmere

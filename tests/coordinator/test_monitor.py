@@ -341,6 +341,12 @@ async def test_a_write_that_times_out_is_put_right(prompt, monkeypatch, is_appli
     assert bool(await faults_after(prompt, {FARMS[0]: WELL} if is_applied else {})) != is_applied
 
 
+async def test_sound_farms_whose_inverters_have_no_timers_raise_a_notice_and_no_fault(prompt):
+    await faults_after(prompt, dict.fromkeys(FARMS, HealthReport(SOFTWARE, ("timer",))))
+    found = [each.kind for each in find_alarms(await prompt.monitor.health(), RecoveryMarker())]
+    assert "farms_not_curtailing" in found and not {"farm_fault", "many_farm_faults"} & set(found)
+
+
 async def test_a_revoked_farms_report_is_dropped(prompt):
     assert await faults_after(prompt, {FARMS[0]: DEAD})
     register = prompt.owner.roster_sync.register

@@ -120,6 +120,7 @@ def reporting(link, software, *faults):
         ("north/mill", EXPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
         ("north", EXPORT, ["0.6.0"], "north-2 runs Lowmere 0.6.0"),
         ("north-2", IMPORT, ["0.7.0", "limit"], "north-2 reports that it can't hold"),
+        ("north-2", EXPORT, ["0.7.0", "timer"], ""),
         ("north-1", IMPORT, ["0.6.0"], ""),
         ("north/mill", IMPORT, ["0.6.0"], ""),
         ("north", IMPORT, ["0.6.0"], ""),

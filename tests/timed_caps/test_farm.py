@@ -56,23 +56,24 @@ async def test_an_inverter_with_no_timer_is_left_at_a_later_limit_when_its_contr
     ("ahead", "lacks_timer", "is_fault"),
     [(2, True, True), (90, True, True), (1, True, False), (2, False, False)],
 )
-async def test_a_later_limit_that_a_dead_computer_would_leave_unheld_is_a_fault_beforehand(
+async def test_a_later_limit_that_a_dead_computer_would_leave_unheld_is_reported_beforehand(
     tmp_path, ahead, lacks_timer, is_fault
 ):
     """The stated limit L4."""
     rig, sent = await limited(tmp_path, NOW + ahead, lacks_timer=lacks_timer)
-    assert ("limit" in rig.program._faults()) == (sent[-1][1] > 10) == is_fault
+    assert ("timer" in rig.program._flags()) == (sent[-1][1] > 10) == is_fault
+    assert not rig.program._faults()
 
 
 async def test_so_is_a_later_cap_on_the_feeders_export_and_a_stop_leaves_the_inverter_under_it(tmp_path):
     rig, sent = await limited(tmp_path, NOW - 8, lacks_timer=True, export_share=0.5)
-    assert "limit" not in rig.program._faults()
+    assert not rig.program._flags()
     client = rig.program.round_client
     client.hear(
         NewRoundInputs(replace(client.machine.limits.outlook, export_caps=((NOW + 8, NOW + 9, 0),)), 3)
     )
     await rig.run(6)
-    assert sent[-1][1] > 0 and "limit" in rig.program._faults()
+    assert sent[-1][1] > 0 and "timer" in rig.program._flags()
     await rig.program.stop()
     assert sent[-1] == (0, 0)
 

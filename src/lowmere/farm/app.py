@@ -128,7 +128,7 @@ class FarmApp:
         software, faults = version("lowmere"), FaultFilter()
         while True:
             await asyncio.sleep(HEALTH_EVERY_S)
-            troubled = self._faults().keys()
+            troubled = self._flags()
             if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
                 flags = faults.update(troubled, HEALTH_EVERY_S)
                 self.round_client.link.report(
@@ -317,11 +317,6 @@ class FarmApp:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if why := self._why_no_limit_is_held():
             troubles["limit"] = f"nothing holds the network operator's limit for this farm, since {why}"
-        elif self.loop.has_cap_ahead_of_inverter:
-            troubles["limit"] = (
-                "the solar inverter has no revert timer, so it would pass a later cap on export "
-                "if this computer failed before then"
-            )
         if why := self._duplicates.trouble:
             troubles["duplicate"] = why
         if self.loop.recall_trouble:
@@ -329,6 +324,10 @@ class FarmApp:
         if self._writer.trouble:
             troubles["logbook"] = f"new readings and messages are only in memory: {self._writer.trouble}"
         return troubles
+
+    def _flags(self) -> set[str]:
+        """What the co-op is told: the faults, or else that only this program would hold a later cap."""
+        return set(self._faults()) or ({"timer"} if self.loop.has_cap_ahead_of_inverter else set())
 
     def _why_no_limit_is_held(self) -> str:
         outlook, battery = self.round_client.machine.limits.outlook, self.loop.battery

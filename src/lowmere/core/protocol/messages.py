@@ -145,6 +145,7 @@ Fault = Literal[
     "logbook",
     "duplicate",
     "limit",
+    "timer",  # Nothing has failed, so it is sent only with no other.
     "format",  # An owner records this one, for a farm that was refused for its wire format.
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)

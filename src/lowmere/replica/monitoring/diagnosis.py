@@ -18,6 +18,7 @@ from lowmere.replica.monitoring.health import (
 )
 from lowmere.replica.monitoring.openadr import openadr_alarms
 from lowmere.replica.monitoring.price_coverage import price_alarms
+from lowmere.replica.owner.status_records.counts import NO_TIMER
 from lowmere.replica.owner.status_records.progress import FeederProgress
 from lowmere.replica.ownership.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.runtime.clock import duration_in_words
@@ -247,9 +248,17 @@ def _troubles(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
                 "`lowmere farms change SITE --not-installed`"
             )
         yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
+    yield from _reported(health, feeder)
+
+
+def _reported(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
+    """What farms say of their parts and their software."""
     see = f"See `lowmere status --feeder {feeder.feeder_id}`"
     if feeder.reports.faulty:
         yield fault_alarm(health, feeder)
+    if untimed := feeder.reports.faults.get(NO_TIMER):
+        text = f"{untimed} of {feeder.farms} farms would pass a later cap on export if their computers failed"
+        yield Alarm(AlarmKind.FARMS_NOT_CURTAILING, f"{text}, since their inverters have no timers. {see}")
     if too_old := feeder.reports.too_old:
         text = (
             f"{too_old} of {feeder.farms} farms need upgrading. Until then no round's check includes them, "

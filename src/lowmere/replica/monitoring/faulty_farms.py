@@ -26,7 +26,7 @@ class FaultyFarms:
         """The first few farms with a fault. `revision` is that of the feeder's `ReportCounts`."""
         if feeder_id not in self._known or self._known[feeder_id][0] != revision:
             reports = sorted((await read_reports(client, feeder_id)).items())
-            faults = ((site_id, report.faults) for site_id, report in reports if report.faults)
+            faults = ((site_id, report.faults) for site_id, report in reports if report.is_faulty)
             self._known[feeder_id] = revision, dict(islice(faults, MOST_NAMED))
         return self._known[feeder_id][1]
 

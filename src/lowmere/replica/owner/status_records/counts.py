@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
+NO_TIMER = "timer"  # the flag of a sound farm whose inverter would not go to a later cap by itself
 TOO_OLD = " (too old)"  # after the version of a farm that no round's check can include. No farm can send it.
 
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.owner.feeder_owner import Owner
-from lowmere.replica.owner.status_records.counts import TOO_OLD, ReportCounts
+from lowmere.replica.owner.status_records.counts import NO_TIMER, TOO_OLD, ReportCounts
 from lowmere.store.client import Client, Put, RevisionIs, read_record
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
@@ -30,6 +30,11 @@ class Report(Struct, frozen=True):
     software: str
     faults: tuple[str, ...]
     response_s: int | None = 0  # as in `HealthReport`
+
+    @property
+    def is_faulty(self) -> bool:
+        """Whether anything has failed. An inverter with no timer holds its caps while the farm runs."""
+        return any(fault != NO_TIMER for fault in self.faults)
 
 
 class ReportGroup(Struct, frozen=True):
@@ -57,7 +62,7 @@ def count_reports(reports: dict[str, Report]) -> ReportCounts:
     if rest := ranked[MOST_VERSIONS:]:
         software[OTHER_VERSIONS] = sum(versions[each] for each in rest)
     faults = Counter(fault for report in reports.values() for fault in report.faults)
-    faulty = sum(bool(report.faults) for report in reports.values())
+    faulty = sum(report.is_faulty for report in reports.values())
     return ReportCounts(faulty, dict(sorted(faults.items())), software)
 
 
