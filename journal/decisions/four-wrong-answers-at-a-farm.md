@@ -45,7 +45,7 @@ A battery that is still stalled is now not shown while it rests. One that overra
 | Always hold it under the week's lowest cap | Not built. One hour at 0 kW would cost a week's solar |
 | Have the farm declare that it doesn't curtail | Not built. Its connection would come off the cap. Where such farms fill the cap all shares become 0, and they can't use leases |
 | An alarm when absent farms' shares exceed a later cap | Not built. Under a cap of 0, any late farm would raise it. It would also miss a failure in the last hour |
-| **A stop leaves the inverter under every later cap, and the fault `limit` is reported while one lies ahead** | Chosen. A crash is followed by a restart. A computer that fails can limit nothing, which is L4 |
+| **A stop leaves the inverter under every later cap, and the fault `limit` is reported while one lies ahead** | Chosen. A crash is followed by a restart. A computer that fails can limit nothing, which stays a known issue |
 
 The live loop already reserves for an absent farm's share. Under a daily schedule, such a farm reported `limit` for most of the day. Many of them raised `many_farm_faults`, and OpenADR opted out of their sites' limits, which they do hold. `farm status` failed, and the playbook would have undone such a farm's update. So the flag is now `timer`, which counts as no fault and raises only a notice.
 

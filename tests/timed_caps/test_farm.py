@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.tariff import SiteLimit
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
+from tests.open_bugs import still_open
 
 
 async def limited(
@@ -45,6 +46,12 @@ async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path, ahe
     assert sent[-1][0] == math.inf and sent[-1][1] <= 10
 
 
+@still_open("it would then be held at that limit until it began")
+async def test_an_inverter_with_no_timer_falls_back_to_a_later_limit_if_its_computer_fails(tmp_path):
+    _, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
+    assert sent[-1][1] <= 10
+
+
 async def test_an_inverter_with_no_timer_is_left_at_a_later_limit_when_its_controller_stops(tmp_path):
     rig, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
     assert sent[-1] == (math.inf, math.inf), "solar is not given up before it need be"
@@ -59,7 +66,6 @@ async def test_an_inverter_with_no_timer_is_left_at_a_later_limit_when_its_contr
 async def test_a_later_limit_that_a_dead_computer_would_leave_unheld_is_reported_beforehand(
     tmp_path, ahead, lacks_timer, is_fault
 ):
-    """The stated limit L4."""
     rig, sent = await limited(tmp_path, NOW + ahead, lacks_timer=lacks_timer)
     assert ("timer" in rig.program._flags()) == (sent[-1][1] > 10) == is_fault
     assert not rig.program._faults()
