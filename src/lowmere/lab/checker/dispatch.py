@@ -127,7 +127,7 @@ class DispatchCheck:
         return is_unchecked or is_cut_off(self._rounds_of_silence(interval)) or bool(self._cuts(interval))
 
     def _cuts(self, interval: int) -> list[float]:
-        return list(self._caps.cuts(self.outcome.limit, self.branches, interval)) if self.outcome else []
+        return list(self._caps.cuts(self.outcome, self.branches, interval)) if self.outcome else []
 
     def _is_ordered_to_share(self, round: int) -> bool:
         """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""

@@ -5,8 +5,10 @@ from collections.abc import Iterator, Sequence
 from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
-from lowmere.core.limits.envelope import ROUNDING, SafetyLimits
 from lowmere.core.protocol.messages import NewRoundInputs, Open
+from lowmere.core.protocol.outcome import Outcome
+
+ROUNDING = 1e-6  # of a cap, which travels as a 32-bit float
 
 
 class HeardCaps:
@@ -25,9 +27,9 @@ class HeardCaps:
         else:
             self._revised, self._revised_round = message.outlook, max(message.round, self._opened_round)
 
-    def cuts(self, limits: SafetyLimits, branches: Sequence[str], interval: int) -> Iterator[float]:
-        """Each cap above the farm that is now lower than `limits` had it, as a part of the usual one."""
-        above = [("", limits), *(each for each in limits.branches if each[0] in branches)]
+    def cuts(self, outcome: Outcome, branches: Sequence[str], interval: int) -> Iterator[float]:
+        """Each cap above the farm that is now lower than the outcome had it, as a part of the usual one."""
+        above = [("", outcome.limit), *(each for each in outcome.limit.branches if each[0] in branches)]
         for heard in filter(None, (self._opened, self._revised)):
             for name, own in above:
                 usual_kw = dict(heard.branches).get(name, own.nominal_cap_kw)
