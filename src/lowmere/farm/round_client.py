@@ -17,7 +17,7 @@ from lowmere.client.datagram_keys import DatagramKeys
 from lowmere.client.session import Session
 from lowmere.client.ticks import Heard, TickClient
 from lowmere.core.control.dispatch import has_battery
-from lowmere.core.control.tracking import interval_means
+from lowmere.core.control.tracking import interval_savings
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
@@ -164,8 +164,8 @@ class RoundClient:
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
         command = self.machine.battery.turn(self.moment(), sample, self._clock_trouble())
         if command.is_tracked and not (state := self.machine.battery.control_state)["is_shadow"]:
-            for each in interval_means(state):
-                self.machine.round.savings.note(each.interval, each.saving)
+            for interval, saving in interval_savings(state):
+                self.machine.round.savings.note(interval, saving)
         return command
 
     async def keep_repeating(self) -> NoReturn:

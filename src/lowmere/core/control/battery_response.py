@@ -147,12 +147,13 @@ class BatteryResponse:
             move_kw := max(LEAST_MOVE * site.battery.kw, LEAST_KW)
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
-        self._time_still_figures(now_s, sample, site)
+        least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s) if self._last else (0.0, 0.0)
+        commanded_s = self._commanded_s(now_s)
+        self._time_still_figures(sample, site, least_kw, most_kw, commanded_s)
         if self._last:
             self._watch_unit(self._last[1], sample, site)
-            least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s)
             for stall, told_kw in zip(self._stalls, (least_kw, -most_kw), strict=True):
-                stall.note(now_s, self._commanded_s(now_s), told_kw, sample, site)
+                stall.note(now_s, commanded_s, told_kw, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
         for stall in self._stalls:
@@ -182,22 +183,24 @@ class BatteryResponse:
             is_told = any(abs(kw) > step_kw and matches(KILO * sample.battery_kw, kw) for kw in told_kw)
             self._is_faint |= is_told and not may_have_stopped
 
-    def _time_still_figures(self, now_s: float, sample: Sample, site: Site) -> None:
+    def _time_still_figures(
+        self, sample: Sample, site: Site, least_kw: float, most_kw: float, commanded_s: float
+    ) -> None:
+        """The last three say what was wanted since the last sample, and for how long."""
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
             return
         was_kw, self._figures_kw = self._figures_kw, (sample.grid_kw, sample.battery_kw)
         if sample.grid_kw != was_kw[0]:
             self._charged_s = 0.0
-        elif self._last and self.commands.wanted_range_kw(self._last[0], now_s)[1] > 0:
-            self._charged_s += self._commanded_s(now_s)
+        elif most_kw > 0:
+            self._charged_s += commanded_s
         if not self._last or self._figures_kw != was_kw:
             self._unshown_s = [0.0, 0.0]
             return
-        least_kw, most_kw = self.commands.wanted_range_kw(self._last[0], now_s)
         unshown_kw = min(sample.battery_kw, 0.0) - least_kw, most_kw - max(sample.battery_kw, 0.0)
         for way, kw in enumerate(unshown_kw):
             if kw > _tolerance_kw(site):
-                self._unshown_s[way] += self._commanded_s(now_s)
+                self._unshown_s[way] += commanded_s
 
     def _commanded_s(self, now_s: float) -> float:
         """For how much of the time since the last sample a command was in force."""

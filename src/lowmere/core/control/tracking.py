@@ -112,6 +112,12 @@ def interval_means(state: Any) -> list[IntervalMean]:
     return [IntervalMean(int(i), s, c, Flows(*kw), saved) for i, s, c, *kw, saved in rows if i >= 0]
 
 
+def interval_savings(state: Any) -> list[tuple[int, float]]:
+    """Of each of the `interval_means`, just its interval and its saving."""
+    rows = state["ended"].tolist(), state["mean"].tolist()
+    return [(int(row[INTERVAL]), row[SAVING]) for row in rows if row[INTERVAL] >= 0]
+
+
 def highest_load_kw(state: Any) -> float:
     """The highest load of the last STEADY_S."""
     return float(state["recent"][: state["count"], LOAD].max())
