@@ -15,6 +15,7 @@ from lowmere.replica.link.gateway import frame
 from lowmere.replica.relay.send_rate import KEPT_S
 from lowmere.replica.relay.send_window import SHARE_BYTES, SendWindow
 from lowmere.runtime.tcp_info import TcpInfo, tcp_info
+from tests.open_bugs import still_open
 from tests.schedules.loop import JumpingLoop
 
 PACKET, RESEND_S, COMPUTE_S = 1500, 1.0, 2.0
@@ -114,9 +115,12 @@ async def test_openings_for_900_farms_keep_a_narrow_link_busy_and_lose_few_packe
     assert link.dropped < 0.05 * sum(len(line.acks_s) for line in lines)
 
 
+@pytest.mark.parametrize(
+    "mbit_s", [3, pytest.param(10, marks=still_open("a short queue makes nothing late, so no rate is set"))]
+)
 @in_virtual_time
-async def test_checks_go_slowly_enough_for_their_shares_which_are_longer_and_come_later():
-    link = Queue(3e6 / 8, most_bytes=200e3)
+async def test_checks_go_slowly_enough_for_their_shares_which_are_longer_and_come_later(mbit_s):
+    link = Queue(mbit_s * 1e6 / 8, most_bytes=200e3)
     windows, lines = [SendWindow(lambda: 150) for _ in range(6)], [Line(link) for _ in range(900)]
     for _ in range(3):
         for framed in bytes(2 * PACKET), CHECK:

@@ -1,6 +1,6 @@
 # A cold start fills a narrow link, and it stays full
 
-Date: 2027-01-09. Area: store. Test: `tests/datagrams/test_slow_links.py`.
+Date: 2027-01-09. Area: store. Test: `tests/datagrams/test_slow_links.py`. Superseded by [a later entry](../../decisions/a-window-over-all-farms.md).
 
 **How it showed.** It was on the project's own record at 250,000 farms, and an independent review listed it as a bug. I showed it with `benchmarks/scale here 900 --feeders 6 --workers 2 --round-s 120`,
 in a network namespace where `tc` limited all traffic to the relays' ports, with a queue of 200 KB. Unlimited, these farms send about 1.2 Mbit/s once they have started.
