@@ -1,5 +1,6 @@
 """Keys from a copy of a farm's old folder stop working at a confirmation, or once the farm connects (P7)."""
 
+import asyncio
 import secrets
 from collections import namedtuple
 
@@ -17,7 +18,7 @@ from lowmere.store import layout
 from lowmere.store.after_theft import kept_enrolments
 from lowmere.store.client import Delete
 from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments, read_register
-from lowmere.store.latest_keys import LatestKeys, read_undisputed_claims
+from lowmere.store.latest_keys import LOOK_S, LatestKeys, read_undisputed_claims
 from tests.schedules.etcd import Etcd
 
 ENROLMENT_KEY, KEYS = bytes(32), layout.FeederKeys("north")
@@ -150,3 +151,16 @@ async def test_the_keys_of_an_earlier_invitation_that_are_put_back_are_shut_out(
     for folder in revoked, Folder(), revoked:
         await scene.store(folder)
     assert not await scene.is_kept()
+
+
+async def test_a_disk_that_cannot_be_written_is_logged_plainly_and_tried_again(tmp_path, caplog):
+    scene = Remembering(folder := tmp_path / "missing")
+    await scene.store(Folder(), is_seen=False)
+    following = asyncio.create_task(scene.replica.follow(lambda: False))
+    while "could not be noted" not in caplog.text:
+        await asyncio.sleep(LOOK_S / 4)
+    folder.mkdir()
+    while not scene.file.exists():
+        await asyncio.sleep(LOOK_S / 4)
+    following.cancel()
+    assert "No such file" in caplog.text and "Traceback" not in caplog.text

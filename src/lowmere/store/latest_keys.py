@@ -74,6 +74,8 @@ class LatestKeys:
                     claims = await self.look(is_on_hold())
                 except StoreUnavailable:
                     has_news.set()
+                except OSError as error:  # such as a full disk
+                    log.error("the farms' latest keys could not be noted: %s", error)
                 except Exception:  # Whatever a thief has stored, the API must go on.
                     log.exception("the farms' latest keys could not be noted")
 
