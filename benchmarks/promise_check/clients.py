@@ -224,15 +224,14 @@ class Clients:
     async def export_and_apply(self, who: str, rng: random.Random | None = None) -> Event | None:
         """While others change the rosters, the folder is nearly always out of date, and must undo nothing."""
         coop, (shares_kw, fields) = self._coop, self._two_shares()
+        is_busy = rng is not None  # as one of the writers
         shutil.rmtree(folder := coop.folder / "rosters", ignore_errors=True)
         if coop.outdated or (await coop.command("export", folder, who=who)).code:
             return None
         rows = list(csv.DictReader((folder / "sites.csv").read_text().splitlines()))
         edited = [row | {"share_kw": shares_kw.get(row["site_id"], row["share_kw"])} for row in rows]
         coop.write_table("rosters/sites.csv", edited)
-        return await coop.command(
-            "apply", folder, "--yes", who=who, may_be_refused=not self.calm.is_set(), **fields
-        )
+        return await coop.command("apply", folder, "--yes", who=who, may_be_refused=is_busy, **fields)
 
     async def change_share(self, who: str, rng: random.Random) -> None:
         await self.set_share(who, "north", rng.choice(self._coop.sites), rng.choice([55, 70, 100]))
