@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.schedules.whole import plant
 from tests.schedules.whole.harsh import drawn_harsh
 from tests.schedules.whole.scenario import Fault, Scenario
 from tests.schedules.whole.truth import check_the_proof
-from tests.schedules.whole.visits import until, watch
+from tests.schedules.whole.visits import now, run, until, watch
 from tests.schedules.whole.world import World
 
 pytestmark = pytest.mark.slow
@@ -73,6 +74,22 @@ def test_a_branch_goes_on_exporting_after_a_takeover_in_the_round_in_which_its_c
         assert max(seen_kw) <= 60.01 and seen_kw[-1] == pytest.approx(60)
 
     assert not World(Scenario((), plant.TREE, round_s=120, beat_s=2)).run(errand).breach
+
+
+@still_open("a new owner opens the round before any farm is back, and parts rise only with a round")
+def test_a_branch_goes_on_exporting_after_a_takeover_just_as_the_round_after_a_cut_opens():
+    async def errand(world: World) -> None:
+        await next_outcome(world)
+        await world.operator.add_branch_cap("mill", 60.0, "export")
+        outcome = world.farms[MILL[0]].round_client.machine.trust.outcome
+        await asyncio.sleep(outcome.start_s + outcome.length_s - now(world).timestamp() - 1)
+        await world.faults.play(Fault(0, "power_cut", "owner", "same", float("inf")))
+        await asyncio.sleep(30)
+        seen_kw.append(mills_export_kw(world))
+
+    seen_kw = []
+    run(errand, kind=plant.TREE, round_s=60)
+    assert seen_kw == [pytest.approx(60)]
 
 
 def test_a_branchs_export_cap_holds_if_it_is_cancelled_and_set_again_with_a_farm_cut_off_in_between():
