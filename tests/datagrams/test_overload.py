@@ -24,6 +24,7 @@ from lowmere.replica.link.messages import ForRelay, Write
 from lowmere.runtime.pki.websocket import DialProgress
 from lowmere.runtime.read_queue import READS_PER_TURN, ReadQueue
 from tests.datagrams.chain import Chain
+from tests.open_bugs import still_open
 
 
 async def heard_by_turn(sent: list, **options) -> list[tuple[int, object]]:
@@ -249,6 +250,12 @@ async def test_a_farm_backs_off_from_full_queues_at_relays_that_have_no_owner_an
     monkeypatch.setattr(DialProgress, "has_reached", True)
     dialled_s = await dials_of_a_start(answers_until_s=0, dropped_after_s=3, for_s=1200)
     assert sum(at_s > 600 for at_s in dialled_s) < 10
+
+
+@still_open("each farm dials every five seconds while no relay listens, however large its fleet")
+async def test_a_farm_backs_off_from_replicas_that_have_refused_its_dials_for_ten_minutes():
+    dialled_s = await dials_of_a_start(answers_until_s=0, dropped_after_s=0, for_s=1200)
+    assert sum(at_s > 600 for at_s in dialled_s) < 30
 
 
 async def test_a_farm_keeps_a_dial_at_each_replica_while_all_stand_still(monkeypatch):

@@ -32,8 +32,12 @@ class Gathering:
             self._returning.remove(site_id)
             self._last_back_s = now
 
-    def has_ended(self, now: float, timings: Timings) -> bool:
-        """Whether the round may go on. Until then, the timer is set for when to ask again."""
+    def has_ended(self, now: float, timings: Timings, paced_until_s: float | None = None) -> bool:
+        """Whether the round may go on. Until then, the timer is set for when to ask again.
+
+        Farms that take turns to connect are back shortly before `paced_until_s`. The time that they take
+        then shows no queue, and the last few hold nobody up beyond it.
+        """
         ends_s = min(self._participants.wait_until(self._returning), self._began_s + timings.check_window_s)
         upload_s = UPLOAD * timings.grace_s
         if self._timer.reached(now, ends_s):
@@ -41,7 +45,9 @@ class Gathering:
             self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, now + upload_s)
         elif self.uploads_close_s == math.inf and is_nearly_all(len(self._returning), self._expected):
             self._nearly_all_s = min(self._nearly_all_s, now)
-            lull_s = max(upload_s, LULL * (self._nearly_all_s - self._began_s))
-            if self._timer.reached(now, self._last_back_s + lull_s):
+            from_s = max(self._began_s, (paced_until_s or -math.inf) - timings.grace_s)
+            lull_s = max(upload_s, LULL * (self._nearly_all_s - from_s))
+            latest_s = math.inf if paced_until_s is None else max(paced_until_s, self._nearly_all_s + lull_s)
+            if self._timer.reached(now, min(self._last_back_s + lull_s, latest_s)):
                 self.uploads_close_s = now
         return self.uploads_close_s < math.inf

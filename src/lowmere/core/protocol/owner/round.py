@@ -292,7 +292,8 @@ class RoundMachine:
     def advance(self, now: float) -> Entry | None:
         """The next entry to store; or None, to be called again by `wake_s` or after any input."""
         self._timer.wake_s = math.inf
-        log, gathered = self._log, self._gathering.has_ended(now, self.config.settings.timings)
+        paced_until_s = log.opened.deadline_s if (log := self._log) and self.are_redials_paced else None
+        gathered = self._gathering.has_ended(now, self.config.settings.timings, paced_until_s)
         if self.phase is Phase.IDLE:
             return self._open(now)
         assert log

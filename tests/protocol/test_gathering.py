@@ -1,0 +1,35 @@
+"""How long a new owner waits for farms that take turns to connect, when the last few trickle in."""
+
+import pytest
+
+from lowmere.core.protocol.owner.gathering import Gathering
+from lowmere.core.protocol.owner.outbox import Timer
+from lowmere.core.protocol.owner.participants import Participants
+from lowmere.core.protocol.settings import Timings
+
+FARMS = [f"farm-{number}" for number in range(200)]
+
+
+def ends_s(back_s: list[float], paced_until_s: float | None) -> float:
+    """When the gathering of an owner that began at 0 ends, if farms come back at these times."""
+    timings = Timings()
+    participants = Participants(0.0, timings.grace_s, FARMS)
+    gathering, coming = Gathering(0.0, participants, Timer()), list(zip(back_s, FARMS, strict=False))
+    for now in (step / 10 for step in range(2000)):
+        while coming and coming[0][0] <= now:
+            participants.heard(now, site_id := coming.pop(0)[1])
+            gathering.joined(now, site_id)
+        if gathering.has_ended(now, timings, paced_until_s):
+            return now
+    raise AssertionError("it never ended")
+
+
+@pytest.mark.parametrize("apart_s", [2, 4])
+def test_the_last_few_of_paced_farms_do_not_hold_the_round_beyond_its_deadline(apart_s):
+    back_s = [5 + 25 * number / 190 for number in range(190)] + [30 + apart_s * late for late in range(1, 10)]
+    assert 30 < ends_s(back_s, paced_until_s=40) <= 40 < ends_s(back_s, paced_until_s=None)
+
+
+def test_paced_farms_that_queue_to_connect_after_the_deadline_are_all_waited_for():
+    back_s = [20 * number / 199 for number in range(199)]
+    assert back_s[-1] < ends_s(back_s, paced_until_s=1) < back_s[-1] + 10
