@@ -59,7 +59,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Timed caps on export and on single sites](timed-caps-in-both-directions.md)
 - 2027-01-10: [Demand that no reading shows is stated beside the sum](unmeasured-demand-beside-the-sum.md)
 - 2027-01-10: [What the guard can give back with no meter](what-the-guard-can-give-back.md)
-- 2027-01-10: [Where the extra CPU between rounds went, and what won it back](where-the-extra-cpu-went.md)
+- 2027-01-10: [Where the extra CPU between rounds went, and how much was won back](where-the-extra-cpu-went.md)
 - 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
 - 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)
 - 2027-01-09: [Light and heavy days, and what else two meters leave unused](light-and-heavy-days.md)
