@@ -32,6 +32,8 @@ Each row is one run, and adds to the row before, so the changes in one row were 
 In the last run 99% of farms were signalled 215 s after the first had started. No link was lost, 99.1% of farms were checked, and none of 375 sums was wrong. Turnaround's p99 was 84 s and 100 s.
 No grant lapsed in the first round. In the second 0.5% did, by 3 s at most: the first checks still overfill the queue, and farms' retries then add to it for about 20 s.
 
+On another seed, one round: 6 of 6 published, with a p99 of 85 s. At most 4% of packets were dropped in 15 s of it, no grant lapsed, and none of 225 sums was wrong.
+
 ## In a model
 
 The tests' model has one queue, and no CPU. Its constants were chosen on these cases.

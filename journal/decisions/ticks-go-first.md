@@ -61,3 +61,7 @@ Real overload needs more farms than this machine holds. So each datagram was mad
 | none of that lag counts against the store | **No feeder moved.** There were no signals for 70 s, while old datagrams drained. Then 12 to 19% of batteries were signalled, on whole feeders. Within 30 s of the load's end, nearly all were. A later dip, and six feeders that did not publish, came as other runs were started on the same cores; that cause was not confirmed. No sum was wrong |
 
 About 40% could have been served. This load is lumpier than a real one, since a group's tick took 9 s and not 0.1, so it made farms retry. Dropping datagrams that have waited too long on a link would shorten the 70 s, but they carry no time yet.
+
+Later, a worker was made to shed by the datagrams that it has managed to take, to pass over those of shed feeders, and to wait two ticks before it sheds more. In the tests' model it then sheds once. **On real programs that did not end the wait.**
+With 450 farms on 45 feeders and three workers, and 35 ms for each datagram, feeders were first shed after 25 to 32 s. There were no signals for 50 s, and then 60 to 230 a tick in place of 444, while feeders were shed and served again by turns. No feeder moved.
+The old rule was not run on this load. With 12 feeders and 100 ms, one batch blocked a worker for seconds: feeders kept moving, and no farm was signalled until the load ended.

@@ -19,6 +19,7 @@ from lowmere.store.catalogue import Bootstrap, found
 from tests.coordinator.test_takeover import ROSTER
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS, Member
 from tests.farm.test_link import JumpingLoop
+from tests.open_bugs import still_open
 from tests.schedules.etcd import Etcd
 
 SIZES = {f"f{number:02}": 1000 // (number + 1) for number in range(50)}
@@ -67,6 +68,14 @@ def test_an_overloaded_worker_settles_on_most_of_what_it_can_serve_and_serves_al
 def test_an_overloaded_worker_sheds_once_and_has_caught_up_two_ticks_later(demand):
     served = (load := Load(keeps_backlog=True)).run(demand, 4)
     assert load.behind_s == pytest.approx(0) and min(served) * demand > 0.7 * MOST_LOAD
+
+
+@still_open("a worker sheds only after two ticks of overload, so the feeders that it keeps are late too")
+def test_the_feeders_that_an_overloaded_worker_keeps_never_fall_a_tick_behind():
+    load = Load(keeps_backlog=True)
+    for _ in range(6):
+        load.run(2.0, 1)
+        assert load.behind_s < TICK_S
 
 
 def test_a_worker_sheds_nothing_for_a_burst_and_never_its_last_feeder():
