@@ -30,7 +30,7 @@ from tests.deployment.containers import (
 from tests.deployment.coop import eventually
 from tests.deployment.guide import GUIDE, ROOT, build, commands
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]
+pytestmark = pytest.mark.cluster
 
 DRIVER = b'[driver]\nkind = "trace"\npath = "meter.csv"\n'
 

@@ -16,7 +16,6 @@ TESTS = (
 
 
 @pytest.mark.cluster
-@pytest.mark.timeout(1500)
 def test_a_co_op_runs_on_the_lowest_declared_versions(tmp_path):
     ours, python = Path(sys.executable).parent, tmp_path / "venv/bin/python"
     environment = os.environ | {

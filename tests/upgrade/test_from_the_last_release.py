@@ -18,7 +18,7 @@ from tests.deployment.coop import eventually
 from tests.upgrade import last_release
 from tests.upgrade.old_coop import differences, kept
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]
+pytestmark = pytest.mark.cluster
 
 REPLICAS = "a", "b", "c"
 PROOFS_KEY = "c21bbd085f35e20e82db65a2a41ee52b95adf384abb664b11edbd94d5fab274a"

@@ -7,6 +7,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Tests that depended on the minute, on a race between dials, or on a grace of 2 s](replaced-tests-quarter-hours.md)
 - 2027-01-10: [Tests that were changed to take real time out of them](replaced-tests-real-time.md)
 - 2027-01-10: [The cost of a takeover was bounded on real processes](replaced-tests-the-cost-of-a-takeover.md)
+- 2027-01-10: [The limit on a hang was too near the longest tests](the-limit-on-a-hang.md)
 - 2027-01-10: [The promise check sampled the truth once a second](the-promise-check-sampled-the-truth.md)
 - 2027-01-09: [The simulator's checker took a battery's command for its power](a-checker-that-took-a-command-for-power.md)
 - 2027-01-09: [The deployment guide's test failed by the minute at which it began](a-guide-test-that-depended-on-the-minute.md)
