@@ -105,3 +105,12 @@ async def test_a_farm_with_a_wrong_clock_keeps_to_its_lowest_limit_on_export(tmp
 async def test_a_limit_that_nothing_will_hold_is_a_fault_beforehand(tmp_path, direction, set_up, is_fault):
     rig, _ = await limited(tmp_path, NOW + 40, direction, **set_up)
     assert ("limit" in rig.program._faults()) == is_fault
+
+
+async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_export_past_its_own_limit(tmp_path):
+    rig, sent = await limited(tmp_path, NOW)
+    assert max(sent[-1]) < math.inf
+    held, machine = sent[-1], rig.program.round_client.machine
+    machine.trust.forget_unsigned(rig.program.round_client.moment())
+    await rig.run(6)
+    assert sent[-1][0] <= held[0] and sent[-1][1] <= held[1]

@@ -43,6 +43,9 @@ def export_share(
         return None
     heard_kw = heard.export_limit_at(*during) if heard else math.inf
     share = _part_of_the_feeders(trust, heard, heard_kw, can_curtail, interval)
+    if not heard and can_curtail:  # It may have limits of its own, which no lease knows of.
+        needed_kw = share.needed_kw if share else 0.0
+        return ExportShare(0.0, needed_kw, most_kw=needed_kw)
     if not (heard and heard.site_limits):
         return share
     if (own_kw := lowest_during(heard.site_spans(site.site_id, "export"), *during)) == math.inf:
