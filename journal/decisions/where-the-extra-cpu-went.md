@@ -24,7 +24,7 @@ Other figures are from a sampler in each process, or from small timed loops. The
 **Farms.** I suspected the forecaster, but training grew by only 1.6 ms of the hour's 20. The control step grew by 18: `decide`, three looks at the export share, and more checks of the battery's answers.
 The step's largest single cost was older: numpy copies a record field by field.
 
-**Replicas.** With six ticks, most of an hour's CPU is the deal and the idle cost, which goes with the wall time. So slower farms cost the replicas too.
+**Replicas: only partly found.** At 200 farms, most of an hour's CPU is idle cost, which goes with the wall time, and that hid the rest.
 In the first paired runs on 32 cores, workers took 0.25 to 0.7 s more an hour, and relays -0.06 to 0.5. Tags explain about 0.2 s. The API, whose copy watches every key, tripled at 200 farms.
 
 ## What each change gains by itself
@@ -58,6 +58,16 @@ Round 1 ended at 764, 1,142 and 841, and so sets a run's p99. The live sum's fir
 
 **What stands in the way.** Two thirds of the time is farms' work, which queues only because they share a machine. Their profile is flat, and a third of it is saving and the simulation's own records.
 The replicas' steps take about 0.2 s, and the target is about 0.28 in all.
+
+**10,000 farms on one feeder**, one run each of `benchmarks/round 10000 --rounds 2 --no-ticks` on those cores. The p99 was 5.2 s at 0c4361b1, and 5.4 at 7c100eed, which **misses** the target of 2.
+
+| round 2, ms | check | all shares | totals | outcome | 99% saved |
+|---|---|---|---|---|---|
+| 7c100eed | 141 | 2,503 | 3,241 | 4,110 | 5,425 |
+| 0c4361b1 | 204 | 2,211 | 3,089 | 3,612 | 4,562 |
+
+Replicas took 5.0 ms a farm and hour there, against 3.7. So their rise is mostly for each farm, and not idle cost as I had thought. Of the 1.3 ms, 0.24 is in the round, and the tags are 0.13.
+**The rest was not traced.** The likely causes are that each stock of 15 KB now crosses the link to the owner, and that simulated farms send their datagrams over TLS.
 
 ## Tried, or turned down
 
