@@ -62,6 +62,7 @@ LATER_FIELDS = [
     ("tariff_id", MAIN_TARIFF),
     ("branch_id", ""),
     ("curtails", True),
+    ("kept_sections", ()),
     ("branches", ()),
     ("export_cap_kw", None),
     ("meters", 0),
