@@ -9,7 +9,7 @@ from lowmere.provision.keys import CoopKeys
 
 DATA = Path(__file__).parent
 # One for each release, and each format between them.
-FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6", "format-7"
+FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6", "format-7", "format-8"
 _create = CoopKeys.create
 
 

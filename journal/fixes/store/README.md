@@ -3,6 +3,7 @@
 Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A missing outside copy passed for a new one, or was skipped](a-copy-that-must-exist.md)
+- 2027-01-10: [A new field of the roster changed every fleet's digest](a-new-field-changed-a-fleets-digest.md)
 - 2027-01-10: [A refused round was then listed as waiting](a-refusal-that-became-waiting.md)
 - 2027-01-10: [A silent replica raised no alarm of its own while the store was being compared or restored](a-silent-replica-during-a-restore.md)
 - 2027-01-10: [A cancelled watch, a request far too large, and files of any size](a-watch-that-etcd-cancelled.md)
