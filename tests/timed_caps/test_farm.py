@@ -114,3 +114,18 @@ async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_export_past_i
     machine.trust.forget_unsigned(rig.program.round_client.moment())
     await rig.run(6)
     assert sent[-1][0] <= held[0] and sent[-1][1] <= held[1]
+
+
+@pytest.mark.parametrize(
+    "keeps_full", [False, pytest.param(True, marks=still_open("it drops its limits with the prices"))]
+)
+async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_charge_past_its_own_limit(
+    tmp_path, keeps_full
+):
+    rig, _ = await limited(tmp_path, NOW, "import")
+    client = rig.program.round_client
+    client.machine.battery.keeps_full = keeps_full
+    client.machine.trust.forget_unsigned(client.moment())
+    for _ in range(10):
+        await rig.run(3)
+        assert rig.program.loop.command.setpoint_kw <= 0
