@@ -16,7 +16,7 @@ No release had the first two.
 
 ## A physical plant, in real time
 
-The real programs steered simulated batteries through 46 scenarios: wrong and silent meters, lost replicas and farms, late and deaf batteries, and wrong clocks. All 46 passed, unchanged. Eight first runs were void, since their set-up took too long, and were run again. Five were run again on the final source, ae05c95b, and passed.
+The real programs steered simulated batteries through 46 scenarios: wrong and silent meters, lost replicas and farms, late and deaf batteries, and wrong clocks. All 46 passed, unchanged. Eight first runs were void, since their set-up took too long, and were run again. Five were run again at ae05c95b, and passed.
 
 ## Probes of earlier bugs
 
