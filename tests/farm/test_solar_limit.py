@@ -111,6 +111,7 @@ async def test_sun_that_returns_after_curtailment_does_not_add_to_the_award(tmp_
         return IDLE._replace(bounds=Bounds(0.0, demand_kw - solar_kw + 30.0))
 
     await (rig := Rig(tmp_path)).boot()
+    rig.open(1)
     battery = rig.program.loop.battery
     battery.can_curtail, battery._step_inputs = True, awarded_30_kw
     for solar_kw in [20.0] * 10 + [35.0] * 3:

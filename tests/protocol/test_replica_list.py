@@ -93,13 +93,16 @@ def test_a_new_list_lengthens_no_command_and_one_that_revokes_ends_the_awards_re
     world.tell(ONE, sign_signal("feeder", Signal(1, 0, 0, WHOLE, 0, 0, 5, 0, True), THIEF.key))
     for second in range(0, 25, 2):
         if second == 24:
+            before = battery.turn(
+                Clocks(signal_s + 23, signal_s + 23), DeviceSample(20.23 + kw, 0.0, kw, 0.0)
+            )
             world.tell(ONE, credentials(SIGNING, members, 2)[0].replica_list)
         sample = DeviceSample(20 + second / 100 + kw, 0.0, kw, 0.0)
         command = battery.turn(Clocks(signal_s + second, signal_s + second), sample)
         kw = command.setpoint_kw
     assert command.ends_s == signal_s + COMMAND_LIFE_S
-    assert 20 < command.bounds.allowance_kw < command.bounds.award_kw - 5
-    assert (kw > max(command.bounds.allowance_kw - 20, 0)) == keeps_award
+    assert 20 < before.bounds.allowance_kw < before.bounds.award_kw - 5
+    assert kw > before.bounds.allowance_kw - 20 if keeps_award else kw <= 0
 
 
 def test_a_revoked_replicas_listing_order_and_outlook_are_dropped():

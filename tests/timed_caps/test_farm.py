@@ -116,9 +116,7 @@ async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_export_past_i
     assert sent[-1][0] <= held[0] and sent[-1][1] <= held[1]
 
 
-@pytest.mark.parametrize(
-    "keeps_full", [False, pytest.param(True, marks=still_open("it drops its limits with the prices"))]
-)
+@pytest.mark.parametrize("keeps_full", [False, True])
 async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_charge_past_its_own_limit(
     tmp_path, keeps_full
 ):

@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A guess that the meter is late excuses no export](a-late-meter-excuses-no-export.md)
 - 2027-01-10: [A battery stored sun that would have sold for more](export-that-pays-more-than-import.md)
+- 2027-01-10: [A farm dropped its own limits with a revoked replica's words](limits-that-were-dropped-with-a-thiefs-words.md)
 - 2027-01-10: [A farm gave no status while its battery discharged or refilled its backup](no-status-while-discharging.md)
 - 2027-01-10: [A dead line hid an inverter that was known by name](remote-names-filled-the-pool.md)
 - 2027-01-10: [Sound meters near 0 were accused, and a unit that changed in a silence was missed](sound-meters-near-zero-and-units-after-a-silence.md)

@@ -152,7 +152,8 @@ class BatteryController:
             self._inputs = self._step_inputs(interval, active)
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()
-            if refusal or self.scale is Scale.DOUBTED:  # The check was made without this farm's demand.
+            # The check was made without this farm's demand, or it does not know its own limits.
+            if refusal or self.scale is Scale.DOUBTED or not self._limits.outlook:
                 closed = self._inputs.bounds._replace(
                     allowance_kw=-math.inf, award_kw=-math.inf, measured_kw=-math.inf
                 )
