@@ -5,6 +5,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [An independent check of trees of limits and their 5-minute steps](an-independent-check-of-trees-of-limits.md)
 - 2027-01-10: [Leaving other farms out does not hide one that is missing](hiding-a-farm-that-is-missing-alone.md)
 - 2027-01-10: [What limits that come every five minutes cost](limits-that-come-every-five-minutes.md)
+- 2027-01-10: [The promises, checked on a tree of limits, faulty links and slow disks](promises-on-a-tree-and-faulty-links.md)
 - 2027-01-10: [The promises, checked with datagrams and several workers](promises-with-datagrams.md)
 - 2027-01-10: [The earlier checks, run on the rebuilt system](the-earlier-checks-on-the-rebuilt-system.md)
 - 2027-01-10: [The largest step in load that is always held](the-largest-step-that-is-held.md)
