@@ -27,7 +27,7 @@ Rounds were of 6 s, or of 12 s in the later runs with branches.
 
 ## What was found
 
-- **Lost limits.** A farm that hears of a replica list that may revoke drops its prices and caps until it connects. Its own limits went with them, and a branch exported 226% of its cap for 2 s. The rules allow 60 s, so only the printed peak showed it. Such a farm now exports only what an import cap needs. With Keep full it can still pass its own limit on import, which is [open](../../docs/known-issues.md). Closing its bounds mends that in one line, but two other tests then failed, and time ran out.
+- **Lost limits.** A farm that hears of a replica list that may revoke drops its prices and caps until it connects. Its own limits went with them, and a branch exported 226% of its cap for 2 s. The rules allow 60 s, so only the printed peak showed it. Such a farm now exports only what an import cap needs. With Keep full it also passed its own limit on import. Since c9642849 it charges nothing meanwhile. No run of the check has that last change.
 - **A replayed timing** set a farm's timer from its later arrival. Reports came 3 to 20 s late, and a sum had only 8 fresh farms of 12. A farm now takes each reply once.
 - **An OpenADR poll** raised `AttributeError` when another change of its feeder came first, so the limit waited for a later poll. Fixed.
 - **Every disk at 0.3 s a sync** makes the store lose its leader every few seconds. The election timeout is 0.5 s, which is the likely cause. No answer was wrong, and 0.1 s passes. It is open.
