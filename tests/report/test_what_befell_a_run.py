@@ -128,7 +128,7 @@ def test_the_report_gives_each_reserve_in_kw_and_as_a_part_of_the_cap(run):
     html = page(found, "run")
     assert f"one false draw</td><td>60</td><td>60</td><td>{60 / FEEDER.cap_kw:.1%}</td>" in html
     assert "<td>All reserves</td><td>66</td>" in html
-    assert "a day or more to say when they would pay" in html
+    assert "two days or more to say when they would pay" in html
 
 
 def made_older(run, **manifest) -> None:

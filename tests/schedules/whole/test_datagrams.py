@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from unittest.mock import patch
 
 import pytest
 
@@ -115,8 +116,8 @@ def test_in_a_large_cluster_farms_that_were_in_an_early_check_greet_a_new_owner_
             return hear(client, message)
 
         await until_all_have_every_key(world)
-        monkeypatch.setattr(RoundClient, "hear", note_check)
-        await all_are_checking.wait()
+        with patch.object(RoundClient, "hear", note_check):  # It must be undone before the world's own is.
+            await all_are_checking.wait()
         await world.faults.play(Fault(0, "power_cut", "owner", "same", math.inf))
         await until(lambda: all(each.machine.heard_round >= checking[each] for each in clients), 20)
 
