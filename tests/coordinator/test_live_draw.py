@@ -146,7 +146,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
 
 
 async def test_meters_that_stop_between_ticks_are_stored_at_the_next_look_and_the_draw_is_dropped(station):
-    station.scene.owner.is_upgraded, clock = True, station.scene.clock
+    clock = station.scene.clock
     await station.run(30, one=0.9, other=0.9)
     clock._now_s += 6
     await station.recorder.record([station.scene.owner], only_news=True)
@@ -157,7 +157,6 @@ async def test_meters_that_stop_between_ticks_are_stored_at_the_next_look_and_th
 
 
 async def test_a_finding_about_the_meters_between_ticks_reaches_the_next_owner(station):
-    station.scene.owner.is_upgraded = True
     await station.run(30, one=0.9, other=0.9)
     meters = station.scene.owner.live_loop.state.meters
     meters.suspects, meters.lag.ticks = frozenset(meters.monitors), 1

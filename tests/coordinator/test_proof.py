@@ -21,7 +21,6 @@ from lowmere.store.client import Delete, RevisionIs
 from lowmere.store.draws import KEPT_DAYS, RecordedDraw, add_draws, read_draws
 from lowmere.store.layout import LAST, FeederKeys
 from lowmere.store.restore import plan
-from lowmere.store.upgrade import OPEN_GATE
 from tests.coordinator.test_live_draw import CAP_KW, roster, station  # noqa: F401
 from tests.coordinator.test_monitor import ROSTER, Store, scene  # noqa: F401
 
@@ -168,15 +167,6 @@ async def test_the_time_for_which_a_cap_bound_is_recorded_and_outlasts_its_owner
     await station.run(20, one=0.5, other=0.5)
     first, second = await rows(station.scene.store)
     assert (int(first["binding_s"]), int(second["binding_s"])) == (pytest.approx(300, abs=10), 0)
-
-
-@pytest.mark.parametrize("is_upgraded", [False, True])
-async def test_a_table_is_as_the_last_releases_until_every_replica_is_upgraded(scene, is_upgraded):
-    call = RequestContext("me", scene.store, scene.config, SimulatedClock(2e9), None)
-    await add_draws(scene.store, FEEDER, {(int(2e9 // 900) - 4, IMPORT): draw()}, ())
-    await scene.store.txn((), [OPEN_GATE if is_upgraded else Delete(OPEN_GATE.key)])
-    heading = (await get_proof(call, FEEDER, "2033-05")).table.splitlines()[0]
-    assert heading.endswith(",doubt,binding_s" if is_upgraded else ",doubt")
 
 
 async def test_a_local_month_has_every_quarter_hour_across_a_clock_change(scene):

@@ -7,8 +7,6 @@ import pytest
 from lowmere.operator import Client, Denied
 from lowmere.provision.operator import read_operator_config, write_operator
 from lowmere.replica.api.server import ROUTES
-from lowmere.store import layout
-from lowmere.store.client import Delete
 from tests.hostile import test_late_requests
 
 scene = test_late_requests.scene
@@ -86,12 +84,6 @@ async def test_it_sets_and_cancels_a_cap_in_its_own_name(scene, token, tmp_path)
 async def test_a_scope_that_would_not_hold_makes_no_login(scene, account, status):
     assert (await scene.ask("POST operators", {"name": "grid"} | account))[0] == status
     assert len(await scene.must("GET operators")) == 1
-
-
-async def test_none_is_stored_while_a_replica_may_be_too_old_to_read_it(scene):
-    scene.store.apply((), [Delete(layout.UPGRADED)], ())
-    account = {"name": "grid", "role": "network", "feeders": ["feeder"]}
-    assert (await scene.ask("POST operators", account))[0] == 409
 
 
 def test_no_route_outside_the_api_is_open_to_it():

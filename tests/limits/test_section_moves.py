@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from lowmere.core.grid.section_moves import with_kept_sections
 from lowmere.core.grid.site import Branch
 from lowmere.core.grid.tree import MAX_SUMMED
-from lowmere.core.limits.layout import is_flat
 from lowmere.core.protocol.codec import encode
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.replica.api.farms import remove_farm
@@ -121,11 +120,11 @@ def test_several_changes_together_show_no_other_farm():
     assert not shown(first, feeder)
 
 
-def test_flat_branches_stay_flat_as_the_last_release_needs():
+def test_farms_on_flat_branches_stay_in_their_own_branches_sums():
     was = with_tree((Branch("a", CAP_KW), 12), (Branch("b", CAP_KW), 9))
     for rows, place in ([0], "b"), ([39], "a"), ([12], ""), ([0, 1, 2, *range(35, 40)], "c"):
         feeder = replace(changed(rows, was, branch_id=place), branches=(*was.branches, Branch("c", CAP_KW)))
-        assert is_flat(following(was, feeder))
+        assert following(was, feeder).tree.homes == tuple(site.branch_id for site in feeder.sites)
 
 
 def test_sites_that_are_not_installed_hide_nobody():

@@ -13,7 +13,7 @@ from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.grid.tree import LEAST_SECTION, MAX_SUMMED
 from lowmere.core.limits.envelope import binding_limits
 from lowmere.core.limits.export import share_of
-from lowmere.core.limits.layout import is_flat, layout_problem
+from lowmere.core.limits.layout import layout_problem
 from lowmere.core.limits.recheck import why_it_fails
 from lowmere.core.limits.reserve import live_limits
 from lowmere.core.limits.state import load_state
@@ -74,7 +74,7 @@ def test_flat_branches_keep_their_own_sections_and_the_heads_last_few_move_as_fe
 ):
     feeder = with_tree(*((Branch(str(n), CAP_KW), size) for n, size in enumerate(sizes)))
     assert sorted(Counter(feeder.sections).values()) == sorted(sections.values())
-    assert is_flat(feeder) == (sizes == (8, 12, 20))
+    assert (feeder.tree.homes == tuple(site.branch_id for site in feeder.sites)) == (sizes == (8, 12, 20))
 
 
 def test_the_heads_last_few_take_in_the_smallest_section_if_no_other_can_spare_any():

@@ -13,12 +13,12 @@ import pytest
 from msgspec import msgpack
 
 from lowmere.core import live
-from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.checking_meters import Answer
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.regulator import Measurement
 from lowmere.core.protocol.codec import decode, encode
 from tests.live_loop.feeder_model import BOTH, FeederModel
+from tests.live_loop.format_4 import encode_as_format_4
 from tests.live_loop.test_bad_meters import after, dated_as_new
 from tests.live_loop.test_gain_check import reading_low
 from tests.live_loop.test_handover import FAULTS

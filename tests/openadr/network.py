@@ -13,7 +13,6 @@ from lowmere.replica.openadr.follower import _Follower
 from lowmere.replica.openadr.targets import Network, places_of
 from lowmere.replica.openadr.timeline import caps_from
 from lowmere.store import layout
-from lowmere.store.upgrade import OPEN_GATE
 from tests.coordinator.test_monitor import Store
 
 
@@ -31,19 +30,17 @@ def caps_of(event, feeders, config, now_s):
     return SimpleNamespace(caps=caps, problem=problem, is_read=is_read)
 
 
-def listing(feeders, is_upgraded=True):
+def listing(feeders):
     """A store that lists these feeders."""
     store = Store()
     store.put(layout.SETTINGS, encode(Settings(0)))
     store.put(layout.FEEDERS, encode({each.feeder_id: len(each.sites) for each in rosters(feeders)}))
     for feeder in rosters(feeders):
         store.put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))
-    if is_upgraded:
-        store.put(OPEN_GATE.key, OPEN_GATE.value)
     return store
 
 
-async def following(feeders, config, now_s, is_upgraded=True):
+async def following(feeders, config, now_s):
     """A follower of an OpenADR 3 server. Close its `_ven`."""
-    replica, store = SimpleNamespace(member=SimpleNamespace(name="a")), listing(feeders, is_upgraded)
+    replica, store = SimpleNamespace(member=SimpleNamespace(name="a")), listing(feeders)
     return _Follower(replica, replace(config, program_id="7"), store, SimulatedClock(now_s))

@@ -60,10 +60,10 @@ class Link:
 
 
 @contextlib.asynccontextmanager
-async def linked(feeders=(NORTH, SOUTH), resources=None, is_upgraded=True, hides_targeted=False):
+async def linked(feeders=(NORTH, SOUTH), resources=None, hides_targeted=False):
     async with Vtn3(hides_targeted).serving() as server:
         config = replace(CONFIG, url=server.url, resources=resources or {})
-        follower = await following(feeders, config, START.timestamp(), is_upgraded)
+        follower = await following(feeders, config, START.timestamp())
         try:
             yield Link(server, follower)
         finally:
@@ -95,7 +95,6 @@ async def test_a_limit_is_stored_on_its_own_target_and_direction(name, kind, tar
     [
         (event([30], targets=["mill"]), {}, "found mill; expected the id of one"),
         (event([30], kind=EXPORT, targets=["south"]), {}, "south has no export cap"),
-        (event([30], targets=["north-1"]), {"is_upgraded": False}, "every replica to be upgraded"),
         (event([30], targets=["north-0"]), {"feeders": [UNINSTALLED]}, "north-0 has no controller"),
         (event([30], targets=["north"], priority=-1), {}, "`priority`"),
         (event([30], targets=["7"]), {"resources": {"7": "south/north-1"}}, "`openadr.resources.7`"),

@@ -154,7 +154,6 @@ def test_a_new_owner_works_out_the_state_that_a_proposal_was_stored_without():
         each.play(1)
         each.run(2, until=Proposed)
     whole = world.entries[-1]
-    assert decode(stored_bytes(whole, is_upgraded=False), Proposed) == whole
     world.entries[-1] = decode(stored_bytes(whole, is_upgraded=True), Proposed)
     assert whole.proposal.state and not world.entries[-1].proposal.state
     world.take_over()

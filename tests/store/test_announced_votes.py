@@ -9,9 +9,9 @@ import pytest
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.outcome import signers
 from lowmere.core.protocol.signer import signed_by
-from lowmere.replica.signer.signing import Signer, SigningRecord, _Overtaken
+from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.store import layout
-from lowmere.store.client import Client, Delete, under
+from lowmere.store.client import Client, under
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.votes import votes_in
 from tests.deployment.coop import until
@@ -26,12 +26,10 @@ async def revision_of(client: Client) -> int:
     return (await client.txn((), [under(KEYS.votes)])).revision
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("names", ["abc", "abcde"])
 @pytest.mark.parametrize("seed", range(4))
-async def test_one_short_of_a_majority_vote_before_the_copies(store, names, seed, is_upgraded):  # noqa: F811
+async def test_one_short_of_a_majority_vote_before_the_copies(store, names, seed):  # noqa: F811
     store.chance.seed(seed)
-    await store.txn((), [] if is_upgraded else [Delete(layout.UPGRADED)])
     store.decide(1)
     before = await revision_of(store)
     looks = asyncio.gather(*(each._look() for each in store.new_signers(names)))
@@ -41,25 +39,13 @@ async def test_one_short_of_a_majority_vote_before_the_copies(store, names, seed
     assert (stored, await revision_of(store) - before) == (
         len(names) // 2,
         len(names) + stored,
-    ) or not is_upgraded
+    )
     for name in names:
         store.put(layout.COPIES + name, encode(CopyNote(time.time(), await revision_of(store))))
     await until(looks.done, 1)
     assert await store.version() == 1 and not store._do(under(layout.COMING_VOTES))
 
 
-async def test_before_the_upgrade_a_vote_that_was_not_announced_makes_an_early_signer_wait(store):  # noqa: F811
-    await store.txn((), [Delete(layout.UPGRADED)])
-    store.decide(1)
-    signer, silent = store.new_signers("abc")[0], credentials(SIGNING, "abc")[1]
-    ballot = await signer._decide("feeder", 1)
-    await Signer(store, store.clock, Disk(), lambda: silent, int)._look()
-    with pytest.raises(_Overtaken):
-        await signer._store(ballot)
-    assert not ballot.announced and (await signer._decide("feeder", 1)).announced
-
-
-@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("names", ["abc", "abcde"])
 @pytest.mark.parametrize("seed", range(3))
 async def test_signers_that_lose_power_after_announcing_sign_no_second_outcome_of_the_round(
@@ -67,10 +53,8 @@ async def test_signers_that_lose_power_after_announcing_sign_no_second_outcome_o
     monkeypatch,
     names,
     seed,
-    is_upgraded,
 ):
     (chance := store.chance).seed(seed)
-    await store.txn((), [] if is_upgraded else [Delete(layout.UPGRADED)])
     owns, votes, txn = credentials(SIGNING, names), [], store.txn
     disks = [Disk() for _ in owns]
 

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from lowmere.core.grid.site import DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import UserError
-from lowmere.replica import history
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.history import History
@@ -168,15 +167,6 @@ async def test_nothing_leaves_while_the_copies_storage_is_not_mounted(coop):
     with pytest.raises(FileNotFoundError):
         await coop.sweep("b")
     assert not kinds_moved(coop.store)
-
-
-async def test_nothing_leaves_before_every_replica_is_upgraded(coop):
-    coop.store.apply((), [Delete(layout.UPGRADED)], ())
-    async with in_background(*(each.keep(coop.store) for each in coop.histories)):
-        await asyncio.sleep(5 * history.FIRST_SWEEP_S)
-        assert not (kinds_moved(coop.store) or coop.store._do(under(layout.HELD)))
-        coop.store.put(layout.UPGRADED, encode(1))
-        await until(lambda: len(kinds_moved(coop.store)) == 4, 120)
 
 
 @pytest.mark.parametrize("key", [KEYS.evidence(5), KEYS.draws(4) + "restored"])

@@ -131,10 +131,9 @@ def test_a_demand_price_in_cents_is_doubted():
 MARKET = f'{RATES}[day_ahead]\nsource = "entsoe"\narea = "NO_2"\nexport_factor = 0.5\n'
 
 
-def test_only_terms_with_no_new_key_are_stored_as_the_last_release_reads_them():
-    assert not terms_of(TERMS).fits_format_1 and not terms_of(f"{MARKET}billed_minutes = 60").fits_format_1
+def test_terms_that_were_stored_in_format_1_are_read_the_same():
     stored = encode_as(terms := terms_of(MARKET), 1)
-    assert terms.fits_format_1 and b"demand" not in stored and b"billed" not in stored
+    assert b"demand" not in stored and b"billed" not in stored
     assert decode(stored, TariffTerms) == decode(encode(terms), TariffTerms) == terms
 
 

@@ -13,9 +13,7 @@ from lowmere.core.protocol.summing import outlook_digest
 from lowmere.errors import UserError
 from lowmere.provision.holidays_file import read_holidays
 from lowmere.replica.api.holidays import list_holidays, set_holidays
-from lowmere.store import layout
 from lowmere.store.catalogue import read_price_book
-from lowmere.store.client import Delete
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import NOW_S, founded
 
@@ -38,12 +36,6 @@ async def test_farms_are_told_of_the_near_holidays_and_the_check_is_of_the_same_
         TODAY + 1,
     )
     assert outlook_digest(outlook) == outlook_digest(before)
-
-
-async def test_holidays_wait_until_every_replica_is_upgraded():
-    await (call := await founded()).client.txn((), [Delete(layout.UPGRADED)])
-    with pytest.raises(UserError, match="every replica"):
-        await set_holidays(call, [date_of(TODAY)])
 
 
 def test_a_fleet_keeps_its_holidays(tmp_path):

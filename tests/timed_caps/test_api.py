@@ -22,8 +22,6 @@ from lowmere.replica.api.constraints import NewExportCap, set_export_cap
 from lowmere.replica.api.farms import remove_farm
 from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
 from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
-from lowmere.store import layout
-from lowmere.store.client import Delete
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, caps_of, founded, orders_of
@@ -128,17 +126,6 @@ async def test_a_feeder_with_no_export_cap_is_told_to_set_one_but_its_sites_need
     with pytest.raises(UserError, match="set-export-cap"):
         await add_cap(call, "feeder", NewTemporaryCap(300, direction="export"))
     await add_cap(call, "feeder", NewTemporaryCap(5, site_id=IDS[1], direction="export"))
-    assert len(await caps_of(call)) == 1
-
-
-@pytest.mark.parametrize(
-    "cap", [NewTemporaryCap(5, site_id=IDS[1]), NewTemporaryCap(300, direction="export"), evenings(500)]
-)
-async def test_no_cap_is_stored_that_a_replica_of_the_last_release_would_misread(cap):
-    await (call := await coop()).client.txn((), [Delete(layout.UPGRADED)])
-    with pytest.raises(UserError, match="upgraded"):
-        await add_cap(call, "feeder", cap, insist=True)
-    await add_cap(call, "feeder", NewTemporaryCap(500))
     assert len(await caps_of(call)) == 1
 
 

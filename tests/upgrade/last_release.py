@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-COMMIT, VERSION = "7c100eed", "0.6.0"
+COMMIT, VERSION = "15875472", "0.7.0"
 PROGRAM = """#!{python}
 import os, sys
 # Its children must find this release too.
@@ -25,7 +25,8 @@ def install(folder: Path) -> Path:
     parts = "src", "docs_site", "pyproject.toml"
     archive = subprocess.run(["git", "archive", COMMIT, *parts], cwd=ROOT, capture_output=True)
     if archive.returncode:
-        pytest.skip(f"this copy of the repository has no history back to {COMMIT}")
+        give_up = pytest.fail if os.environ.get("CI") else pytest.skip
+        give_up(f"this copy of the repository has no history back to {COMMIT}")
     subprocess.run(["tar", "-x"], input=archive.stdout, cwd=folder, check=True)
     source, program = folder / "src", folder / "lowmere"
     (metadata := source / f"lowmere-{VERSION}.dist-info").mkdir()

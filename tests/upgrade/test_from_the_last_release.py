@@ -151,10 +151,10 @@ def test_a_fleet_and_a_run_of_the_last_release_give_the_same_report(site, old):
     assert (site.folder / "run/previous/dispatch.parquet").exists()
 
 
-def test_a_proof_of_the_last_release_is_accepted_only_as_it_was_signed(site):
+def test_a_proof_of_an_earlier_release_is_accepted_only_as_it_was_signed(site):
     """It is kept, since a new one would have to wait for the end of a quarter-hour."""
-    table = kept(last_release.VERSION, "proof.csv")
-    (site.folder / "proof.csv.sig").write_bytes(kept(last_release.VERSION, "proof.csv.sig"))
+    table = kept("0.6.0", "proof.csv")
+    (site.folder / "proof.csv.sig").write_bytes(kept("0.6.0", "proof.csv.sig"))
     (site.folder / "proof.csv").write_bytes(table)
     said = site.must(LOWMERE, "check-proof", "proof.csv", "--key", PROOFS_KEY)
     assert "1 possibly over it, 1000 not measured enough" in said

@@ -5,14 +5,13 @@ import time
 import msgspec
 import pytest
 
-from lowmere.core.protocol.codec import decode, encode
-from lowmere.core.protocol.records import Entry, Opened, Record
+from lowmere.core.protocol.codec import encode
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.ownership.assignment import assign
 from lowmere.replica.ownership.heartbeat import (
     DEAD_AFTER_BEATS,
-    EARLIER_FORMAT,
     FailureDetector,
+    Heartbeat,
     HeartbeatSender,
 )
 from lowmere.replica.ownership.placement import WorkerId
@@ -20,7 +19,7 @@ from lowmere.replica.ownership.plan import Assign
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import under
-from lowmere.store.feeder_log import FeederLog, Fenced
+from lowmere.store.feeder_log import Fenced
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import plan
 from lowmere.store.upgrade import is_upgraded, mark_upgraded
@@ -41,8 +40,8 @@ class Replicas:
     async def beat(self, new, old=""):
         """Returns the view of the last of `new`."""
         for name in old:
-            fields = {"worker": WorkerId(name, 0, "", "old"), "wall_s": time.time()}
-            self.store.put(f"{layout.WORKERS}{name}/0", b"\2" + msgspec.msgpack.encode(fields))
+            fields = {"worker": WorkerId(name, 0, "", "old"), "wall_s": time.time(), "generation": 1}
+            self.store.put(f"{layout.WORKERS}{name}/0", b"\3" + msgspec.msgpack.encode(fields))
         for name in new:
             view = await self.senders[name].beat(1.0, {}, (), has_given_up=False, is_slow=False)
         return view
@@ -60,7 +59,7 @@ async def test_the_gate_waits_for_the_last_replica_and_heartbeats_stay_readable_
     for _ in range(3):
         view = await replicas.beat("ba", old="c")
     assert not replicas.are_seen_upgraded and not view.is_upgraded and len(view.live) == 3
-    assert replicas.format_of("a") == EARLIER_FORMAT
+    assert replicas.format_of("a") == Heartbeat.RELEASED_FORMAT
     await replicas.beat("cba")
     assert replicas.are_seen_upgraded
 
@@ -90,7 +89,7 @@ async def test_a_replica_that_is_rolled_back_after_the_gate_opened_is_refused_an
     for _ in range(2):
         view = await replicas.beat("ba", old="c")
     assert view.is_upgraded and {each.replica for each in (*view.live, *view.missed)} == {"a", "b"}
-    assert replicas.format_of("a") > EARLIER_FORMAT  # which its workers and its API must read
+    assert replicas.format_of("a") > Heartbeat.RELEASED_FORMAT  # which its workers and its API must read
     detector = FailureDetector()
     detector.is_upgraded = True
     detector.observe(*await replicas.store.read(under(layout.WORKERS)), 0, 5, lambda *_: True)
@@ -110,21 +109,18 @@ async def test_a_new_coop_is_upgraded_and_restoring_an_earlier_backup_leaves_it_
     assert writes and layout.UPGRADED not in {each.key for each in writes}
 
 
-@pytest.mark.parametrize(("upgraded", "format"), [(False, Record.FORMAT), (True, Opened.FORMAT)])
-async def test_a_round_is_opened_in_its_own_format_only_once_every_replica_can_read_it(upgraded, format):
-    keys, store = layout.FeederKeys("feeder"), Etcd()
-    stored = (value for key, value in OldData("0.6.0").store.items() if key.endswith("/000000"))
-    opened = decode(next(stored), Entry)
-    log = FeederLog(store, "feeder", store.put(keys.owner, b""))
-    log.is_upgraded = upgraded
-    await log.append(opened, SETTINGS)
-    assert store.items[keys.entry(opened.round)].value[0] == format and Opened.FORMAT > Record.FORMAT
-    assert (await log.load())[1] == [opened]
+async def test_a_worker_from_before_the_last_release_is_given_no_feeder_and_is_named():
+    replicas = Replicas()
+    for _ in range(3):
+        fields = {"worker": WorkerId("c", 0, "", "old"), "wall_s": time.time()}
+        replicas.store.put(f"{layout.WORKERS}c/0", b"\2" + msgspec.msgpack.encode(fields))
+        view = await replicas.beat("ba")
+    assert {each.replica for each in view.live} == {"a", "b"} and not replicas.are_seen_upgraded
 
 
 @pytest.mark.parametrize("upgraded", [False, True])
-async def test_a_takeover_is_seen_at_once_by_a_lease_and_a_heartbeat_whichever_release_made_it(upgraded):
-    replicas, key, taker = Replicas(), layout.FeederKeys("f").owner, WorkerId("c", 0, "", "old")
+async def test_a_takeover_is_seen_at_once_by_a_lease_and_a_heartbeat_on_either_side_of_the_gate(upgraded):
+    replicas, taker = Replicas(), WorkerId("c", 0, "", "old")
     store, leases = replicas.store, FenceReader(replicas.store)
     if upgraded:
         await mark_upgraded(store, list_revision=0)
@@ -132,10 +128,7 @@ async def test_a_takeover_is_seen_at_once_by_a_lease_and_a_heartbeat_whichever_r
     for _ in range(2):
         await leases.confirm("f", fence, 1.0)
         assert (await replicas.beat("a")).fences == {"f": fence}
-    if upgraded:
-        await assign(store, [Assign("f", fence, taker)], 1.0)
-    else:
-        store.put(key, encode(taker))
+    await assign(store, [Assign("f", fence, taker)], 1.0)
     assert (await replicas.beat("a")).owners == {"f": taker}
     with pytest.raises(Fenced):
         await leases.confirm("f", fence, 1.0)

@@ -28,9 +28,8 @@ class Caps(Calls):
         insist: bool = False,
     ) -> str:
         """Lowers a cap, by default from now until it is cancelled. Times need a time zone."""
-        cap = {"cap_kw": kw, "start": start, "end": end, "branch_id": branch}
-        # A replica of the last release refuses these two fields, so they go only if they are needed.
-        cap |= ({"site_id": site} if site else {}) | ({"direction": "export"} if export else {})
+        cap = {"cap_kw": kw, "start": start, "end": end, "branch_id": branch, "site_id": site}
+        cap["direction"] = "export" if export else "import"
         return self._api.change("POST", f"{feeder_path(feeder)}/caps", cap, insist)
 
     def load(

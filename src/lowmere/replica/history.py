@@ -46,7 +46,6 @@ from lowmere.store.segments import (
     any_of,
     segments_in,
 )
-from lowmere.store.upgrade import is_upgraded_in
 
 log = logging.getLogger(__name__)
 
@@ -140,8 +139,8 @@ class History:
             await asyncio.sleep(wait_s)
             wait_s = 6 * RETRY_S
             try:
-                stored, gate = await client.read(Get(layout.SETTINGS), Get(layout.UPGRADED))
-                if is_upgraded_in(gate) and (settings := value_of(stored, Settings, None)):
+                (stored,) = await client.read(Get(layout.SETTINGS))
+                if settings := value_of(stored, Settings, None):
                     await archiver.sweep(settings)
                     wait_s = SWEEP_S
             except _TROUBLE as error:

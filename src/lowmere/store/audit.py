@@ -65,7 +65,7 @@ class CapsEntry(AuditEntry, frozen=True):
 class _BeatTime(Struct, frozen=True):
     """The time in a worker's heartbeat."""
 
-    FORMAT: ClassVar[int] = 3  # as the whole heartbeat's
+    FORMAT: ClassVar[int] = 4  # as the whole heartbeat's
 
     wall_s: float
 

@@ -33,7 +33,7 @@ SHARE_RELEASE_S = FALLBACK_LIFE * INTERVAL_S + 3600
 class Enrolment(Struct, frozen=True, array_like=True):
     """One farm's entry in the register: its keys, its invitation, and any share that it may still use."""
 
-    FORMAT: ClassVar[int] = 2  # An earlier release reads past `asked_kw`, so none is set before the upgrade.
+    FORMAT: ClassVar[int] = 2
 
     # The fingerprint of the one TLS key that may speak for the farm; empty until it joins. None admits any
     # certificate in its name: a simulation makes those itself.

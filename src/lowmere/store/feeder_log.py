@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from lowmere.core.formats.evidence import decode_evidence
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.codec import Malformed, decode, encode, encode_as
+from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.messages import SignedReplicaList
 from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened, Proposed, Record
+from lowmere.core.protocol.records import Decided, Entry, Evidence, Head, Opened, Proposed
 from lowmere.core.protocol.replica_list import Credentials, highest_list
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest
@@ -51,7 +51,7 @@ from lowmere.store.segments import (
     segments_in,
     series_of,
 )
-from lowmere.store.upgrade import is_upgraded
+from lowmere.store.upgrade import encode_gated, is_upgraded
 from lowmere.store.vote_news import VoteNews
 
 T = TypeVar("T")
@@ -326,10 +326,8 @@ async def persist(request: Callable[[float], Awaitable[T]]) -> T:
 
 
 def stored_bytes(value: Entry | Head, is_upgraded: bool) -> bytes:
-    """The stored bytes, which replicas of the last release must be able to read until all are upgraded."""
-    if not is_upgraded:
-        return encode_as(value, Record.FORMAT)
-    return encode(value.without_state() if isinstance(value, Proposed) else value)
+    """The stored bytes. A proposal's state is left out, since a new owner works it out again."""
+    return encode_gated(value.without_state() if isinstance(value, Proposed) else value, is_upgraded)
 
 
 async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, first_round: int) -> bool:

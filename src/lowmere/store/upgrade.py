@@ -6,15 +6,11 @@ stored in a format that the last release refuses, so its workers stop and its AP
 
 from collections.abc import Sequence
 
-from lowmere.core.grid.site import Feeder
-from lowmere.core.limits.layout import is_flat
-from lowmere.core.protocol.codec import decode, encode, encode_as
-from lowmere.errors import UserError
+from lowmere.core.protocol.codec import encode, encode_as
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, Operation, Put, RevisionIs, unchanged, value_of
+from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, value_of
 
-GENERATION = 1  # Raise it in each release that stores or sends what the one before can't read.
-EARLIER_ROSTER = 2  # the format of `Feeder` in the last release
+GENERATION = 2  # Raise it in each release that stores or sends what the one before can't read.
 OPEN_GATE = Put(layout.UPGRADED, encode(GENERATION))
 
 
@@ -28,26 +24,13 @@ async def is_upgraded(client: Client) -> bool:
     return is_upgraded_in(*await client.read(Get(layout.UPGRADED)))
 
 
-async def with_readable_rosters(client: Client, writes: Sequence[Operation]) -> Sequence[Operation]:
-    """The writes, with each roster as every replica can read it. Raises UserError for one that can't be."""
-    rosters = {
-        each.key: each.value
-        for each in writes
-        if isinstance(each, Put) and each.key.startswith(layout.ROSTERS)
-    }
-    if not rosters or await is_upgraded(client):
-        return writes
-    earlier = {}
-    for key, value in rosters.items():
-        if not is_flat(feeder := decode(value, Feeder)):
-            raise UserError(
-                f"feeder {feeder.feeder_id} would have a branch inside another, with an export cap or with "
-                "no sum of its own. That needs every replica to be upgraded"
-            )
-        if slow := next((site for site in feeder.sites if site.timeout_s is not None), None):
-            raise UserError(f"the `timeout_s` of {slow.site_id} needs every replica to be upgraded")
-        earlier[key] = Put(key, encode_as(feeder, EARLIER_ROSTER))
-    return [earlier.get(each.key, each) for each in writes]
+def encode_gated(value: object, is_upgraded: bool) -> bytes:
+    """The bytes of a value whose `FORMAT` has risen: under its `RELEASED_FORMAT` until the gate opens.
+
+    The last release skips a struct's new fields, but refuses a longer named tuple.
+    """
+    released = getattr(value, "RELEASED_FORMAT", None)
+    return encode(value) if is_upgraded or released is None else encode_as(value, released)
 
 
 async def mark_upgraded(client: Client, list_revision: int, deadline_s: float | None = None) -> None:

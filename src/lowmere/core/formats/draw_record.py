@@ -1,8 +1,6 @@
 """The record of a feeder's draw in earlier formats. 1 to 3 had no bounds, and kept the import cap apart.
 
-4 and 5 held chosen findings in place of the loop's whole state. Owners write format 4 until every replica has
-been upgraded: one of 0.6.0 needs it for its status and readiness, and to take a feeder over with its
-restrictions. See journal/fixes/store/an-upgrade-that-stopped-rounds.md.
+4 and 5 held chosen findings in place of the loop's whole state.
 """
 
 import math
@@ -25,8 +23,8 @@ from lowmere.core.live.meter_monitor import FeederMeterMonitor, MeterFault
 from lowmere.core.live.meters import FeederMeters
 from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, LoopState
 from lowmere.core.live.regulator import Regulator
-from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, LiveStatus, constraint_name
-from lowmere.core.protocol.codec import converts, encode
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, LiveStatus
+from lowmere.core.protocol.codec import converts
 from lowmere.core.secagg.live.values import TICK_S
 
 _INTERVAL_FIELDS, _GAIN_FIELDS = 9, 5  # in format 4
@@ -79,36 +77,7 @@ class _Format4(Struct, omit_defaults=True):
     inherited_alarms: tuple[Alarm, ...]
     interval_ends: dict[str, dict[int, list[float]]] = {}
     gain_ends: dict[str, list[Any]] = {}
-    state: LoopState | None = None  # if an owner of this release wrote it
-
-
-def encode_as_format_4(record: DrawRecord) -> bytes:
-    """The record's bytes, of which 0.6.0 reads the part that it knows."""
-    state, findings = record.loop.state, {}
-    for branch_id, summed in state.sums.items():
-        checking, now_s = summed.checking, record.now_s
-        name = constraint_name("branch" if branch_id else IMPORT, branch_id)
-        findings[name] = _Findings(
-            objected_s=checking.objected_s,
-            excesses={meter: (now_s, kw) for meter, kw in checking.beyond_sum_kw(now_s, 1).items() if kw},
-            confirmed=checking.confirmed,
-            gaps=gaps if (gaps := state.constraints[name].gaps) != Gaps() else None,
-        )
-    meters, gain = state.meters, state.meters.gain_check.finding
-    findings[IMPORT] = replace(
-        findings.get(IMPORT, _Findings()),
-        gain=gain and gain[:_GAIN_FIELDS],
-        hidden_s=meters.lag.hidden_s,
-        about=meters.suspects,
-        metered_since_s=meters.backfill.metered_since_s,
-    )
-    intervals: dict[str, Any] = {
-        name: {at: each[:_INTERVAL_FIELDS] for at, each in found.items()}
-        for name, found in state.intervals.items()
-    }
-    loop = _Handover(record.loop.status, intervals, findings)
-    figures = record.fence, record.round, record.wall_s, record.now_s
-    return encode(_Format4(*figures, loop, record.inherited_alarms, state=state))
+    state: LoopState | None = None  # if an owner of 0.7.0 wrote it
 
 
 @converts(DrawRecord, 4, 5)

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 
 from lowmere.core.grid.site import SHARE_ROUNDING, UNSTATED_KW, Feeder
-from lowmere.core.grid.tree import HEAD, MAX_SUMMED
+from lowmere.core.grid.tree import HEAD
 from lowmere.core.secagg.keepers import MIN_SUM
 
 
@@ -21,13 +21,6 @@ def tree_problem(feeder: Feeder) -> tuple[str, str] | None:
                 f"branch {branch_id} of {name} would lie inside itself: {' in '.join((*path, branch_id))}",
             )
     return None
-
-
-def is_flat(feeder: Feeder) -> bool:
-    """Whether the last release can hold its branches: all summed, none inside another, and none on export."""
-    places = tuple(site.branch_id for site in feeder.sites)
-    is_summed = len(feeder.branches) <= MAX_SUMMED and feeder.tree.homes == places
-    return is_summed and all(not each.parent_id and each.export_cap_kw is None for each in feeder.branches)
 
 
 def layout_problem(feeder: Feeder) -> str | None:

@@ -102,11 +102,6 @@ class TariffTerms(RepeatingTariff, frozen=True):
         return DemandTariff(self.timezone, self.demand) if self.demand else UNSET
 
     @property
-    def fits_format_1(self) -> bool:
-        """Whether a replica of the last release can read it."""
-        return self.demand is UNSET and (not self.day_ahead or self.day_ahead.billed_minutes is UNSET)
-
-    @property
     def repeating(self) -> RepeatingTariff | None:
         """The whole tariff as a farm can keep it; None if it follows a market."""
         if self.day_ahead:

@@ -20,7 +20,6 @@ from lowmere.replica.api.cap_holders import holders_of, unable_farms
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
-    Conflict,
     Done,
     NotFound,
     RequestContext,
@@ -38,7 +37,6 @@ from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Item, Put, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes(use_the_clock=True)
 MOST_IN_WORDS = 3
@@ -112,8 +110,6 @@ async def _add(
     new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
     unable = {}
     if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
-        if not await is_upgraded(call.client):
-            raise Conflict("caps on export, on one site or by a schedule need every replica to be upgraded")
         unable = unable_farms(await read_reports(call.client, feeder_id))
     refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, unable)), insist)
 

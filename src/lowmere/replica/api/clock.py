@@ -27,7 +27,6 @@ from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Get, Item, Put, under
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import first_unused_round, marker_in
-from lowmere.store.upgrade import is_upgraded_in
 
 routes = Routes()
 # The operator's word outweighs the farms' until each has had to tell its time again.
@@ -116,7 +115,7 @@ def _clock_reads(limit: int) -> list[Get]:
 
 
 SAMPLE = 4  # feeders
-CLOCK_READS = Get(layout.UPGRADED), under(layout.DISPUTED_CLOCKS, 1), *_clock_reads(SAMPLE)
+CLOCK_READS = under(layout.DISPUTED_CLOCKS, 1), *_clock_reads(SAMPLE)
 
 
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:
@@ -125,11 +124,11 @@ async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     That is so if all replicas' clocks have jumped. A change made then would drop caps and free shares whose
     time is not up. After an outage it lasts until farms' clocks have let a round open.
     """
-    upgraded, disputes, *found = await client.read(*CLOCK_READS)
+    disputes, *found = await client.read(*CLOCK_READS)
     if any(len(items) == SAMPLE for items in found):
         # With no dispute anywhere, a few feeders can clear the clock. Only all of them can put it in doubt.
         with contextlib.suppress(WrongClock):
-            if is_upgraded_in(upgraded) and not disputes:
+            if not disputes:
                 return _judge_clock(now_s, found)
         found = await client.read(*_clock_reads(limit=0))
     return _judge_clock(now_s, found)

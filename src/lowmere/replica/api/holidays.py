@@ -6,11 +6,10 @@ from typing import Annotated
 from msgspec import Meta
 
 from lowmere.core.grid.holidays import MOST_HOLIDAYS, day_of
-from lowmere.replica.api.routes import Conflict, Done, RequestContext, Routes
+from lowmere.replica.api.routes import Done, RequestContext, Routes
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.store.audit import AuditEvent
 from lowmere.store.catalogue import put_holidays, read_holidays
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
@@ -27,8 +26,6 @@ async def set_holidays(
     call: RequestContext, body: Annotated[list[date], Meta(max_length=MOST_HOLIDAYS)]
 ) -> Done:
     """Replace the public holidays. They are dates in the co-op's time zone, and change no price or limit."""
-    if not await is_upgraded(call.client):
-        raise Conflict("holidays need every replica to run this release; finish the upgrade first")
     dates = sorted(set(body))
     what = f"set {len(dates)} holiday(s), from {dates[0]} to {dates[-1]}" if dates else "removed all holidays"
     await call.commit(AuditEvent(what), put_holidays(map(day_of, dates)))

@@ -18,7 +18,6 @@ from lowmere.store.client import Get, Put, RevisionIs
 from lowmere.store.credentials import new_operator, read_operators
 from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
@@ -56,11 +55,9 @@ async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
     operators = await operators_of(call)
     if any(each.name == body.name for each in operators):
         raise Conflict(f"{body.name} already has a token; remove it first")
-    if feeders := tuple(dict.fromkeys(body.feeders)):
-        if not await is_upgraded(call.client):
-            raise Conflict("a login for some feeders only needs every replica to be upgraded")
-        if unknown := set(feeders).difference(await read_sizes(call)):
-            raise NotFound(f"`feeders`: there is no feeder {min(unknown)[:80]}")
+    feeders = tuple(dict.fromkeys(body.feeders))
+    if feeders and (unknown := set(feeders).difference(await read_sizes(call))):
+        raise NotFound(f"`feeders`: there is no feeder {min(unknown)[:80]}")
     added, token = new_operator(body.name, body.role, feeders)
     role = f"network operator of {', '.join(feeders)}" if feeders else body.role
     what = AuditEvent(f"added {body.name} as {role}", AuditKind.LOGIN, body.name)

@@ -4,7 +4,7 @@ import asyncio
 import csv
 import io
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from datetime import datetime, tzinfo
 from typing import Annotated
 
@@ -23,7 +23,6 @@ from lowmere.runtime.tables.writing import as_text_cell
 from lowmere.store.client import read_record
 from lowmere.store.draws import Draws, RecordedDraw, read_draws
 from lowmere.store.layout import FeederKeys
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
@@ -61,9 +60,7 @@ async def get_proof(
     if not draws:
         raise NotFound(f"no whole quarter-hour of a feeder {feeder_id} is recorded for {month}")
     feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)
-    # A majority must sign the same table, and the last release's lacks the last column.
-    columns = COLUMNS if await is_upgraded(call.client) else COLUMNS[:-1]
-    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder), columns)
+    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder))
     signed = sign_proof(table.encode(), read_credentials(call.config))
     return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
 
@@ -85,10 +82,9 @@ def proof_table(
     draws: Draws,
     zone: tzinfo | None,
     caps: Iterable[str] = (),
-    columns: Sequence[str] = COLUMNS,
 ) -> str:
     """One row for each interval and each constraint that has a record or is among `caps`, measured or not."""
-    writer = csv.DictWriter(text := io.StringIO(), columns, extrasaction="ignore")
+    writer = csv.DictWriter(text := io.StringIO(), COLUMNS, extrasaction="ignore")
     writer.writeheader()
     names = dict.fromkeys([IMPORT, *sorted({name for _, name in draws}.union(caps))])
     for name, interval in itertools.product(names, intervals):

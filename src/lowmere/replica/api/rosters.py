@@ -47,7 +47,6 @@ from lowmere.store.client import Delete, Operation, Put, under
 from lowmere.store.credentials import Register, put_enrolments
 from lowmere.store.logins import without_feeder
 from lowmere.store.roster_rule import on_another_feeder, once_confirmed, with_roster
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes(use_the_clock=True)
 MOST_DOUBTS = 5
@@ -103,8 +102,6 @@ async def set_rosters(
     If a group needs room that its farms still hold, they are told their lower shares, and its rosters stay as
     they are. Send it again once they have confirmed.
     """
-    if not await is_upgraded(call.client):
-        raise Conflict("whole rosters can be changed only once every replica has been upgraded")
     _refuse_malformed([each for group in body.groups for each in group])
     sizes = await read_sizes(call)  # This is what keeps an id to one feeder.
     groups = await asyncio.gather(*(_prepare(call, sizes, each, insist) for each in body.groups))

@@ -27,7 +27,6 @@ from lowmere.store.client import Client, Condition, Delete, Get, Item, Operation
 from lowmere.store.logins import Role
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.segments import Segment
-from lowmere.store.upgrade import with_readable_rosters
 
 RESTORE_LOOKS = 80
 HOW_TO_INSIST = "Nothing was changed. If it is meant, add --insist (in the API, insist=true)."
@@ -121,7 +120,6 @@ class Transaction:
             await self.read(layout.DELETED)
         if any(isinstance(each, Delete) for each in writes):
             writes = (*writes, Put(layout.DELETED, b""))
-        writes = tuple(await with_readable_rosters(self.client, writes))
         ending = await self._give_way()
         while not await self._store(who or self.who, what, [*writes, *tidying, *ending]):
             # If only the logins have changed, what was decided stands, and the caller need not ask again.

@@ -19,7 +19,7 @@ from lowmere.core.grid.plausibility import (
 )
 from lowmere.core.grid.site import DAY, MAIN_TARIFF
 from lowmere.core.grid.time import checked_timezone, time_at
-from lowmere.core.protocol.codec import decode, encode, encode_as
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.price_book import (
     MARKET,
     MAX_DAYS,
@@ -53,7 +53,6 @@ from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import read_price_book
 from lowmere.store.client import Delete, Get, Item, NoneNewer, Operation, Put
-from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 UsualPrice = Annotated[float, Meta(gt=0, le=1e6)]
@@ -115,8 +114,6 @@ async def set_terms(
         raise UserError(f"`tariff_id`: {error}") from None
     await _must_be_in(call, body.currency)
     refuse_doubts(terms_doubts(body, usual_price), insist)
-    if not (is_current := await is_upgraded(call.client)) and not body.fits_format_1:
-        raise Conflict("`demand` and `day_ahead.billed_minutes` need every replica to be upgraded")
     book = await read_price_book(call.client, range(1))
     if problem := book.currency_problem(body):
         raise Conflict(problem)
@@ -132,8 +129,7 @@ async def set_terms(
     what = AuditEvent(
         f"set the terms of tariff {tariff_id}, whose prices {kind}", AuditKind.TARIFF, tariff_id
     )
-    stored = encode(body) if is_current else encode_as(body, 1)
-    await call.commit(what, Put(layout.tariff_terms(tariff_id), stored), *kept)
+    await call.commit(what, Put(layout.tariff_terms(tariff_id), encode(body)), *kept)
     return Done(done)
 
 

@@ -97,9 +97,7 @@ class Reading(NamedTuple):
     is_read: bool = True  # If not, a limit of its is not known, so the caps that it had before stay.
 
 
-def reading_of(
-    event: Event, network: Network, config: OpenAdrConfig, now_s: float, is_upgraded: bool = True
-) -> Reading:
+def reading_of(event: Event, network: Network, config: OpenAdrConfig, now_s: float) -> Reading:
     """The limits that an event puts on each place."""
     spans = defaultdict[tuple[Place, Direction, bool, float], list[tuple[float, float, float]]](list)
     try:
@@ -110,7 +108,7 @@ def reading_of(
             problem, is_placed = problem or unknown, is_placed or bool(places)
             until_s = request.sure_until_s if first.kind == "power" else -math.inf
             for place in places:
-                if obstacle := _obstacle(place, first.direction, is_upgraded):
+                if obstacle := _obstacle(place, first.direction):
                     problem = problem or obstacle
                     continue
                 found, flaw = _spans(limits, request.value_field, place, config)
@@ -177,7 +175,7 @@ def _targeted(limit: Limit, request: Request, network: Network) -> tuple[list[Pl
     return list(places), unknown and f"`{field}`: found {unknown}; expected {expected}"
 
 
-def _obstacle(place: Place, direction: Direction, is_upgraded: bool) -> str:
+def _obstacle(place: Place, direction: Direction) -> str:
     """Why no such cap can be stored; empty if one can."""
     if place.usual_kw(direction) is None:
         return (
@@ -185,8 +183,6 @@ def _obstacle(place: Place, direction: Direction, is_upgraded: bool) -> str:
         )
     if not place.is_installed:
         return f"site {place.name} has no controller, so nothing would hold its limit"
-    if not is_upgraded and (place.site_id or direction == "export"):
-        return "caps on export or on one site need every replica to be upgraded"
     return ""
 
 

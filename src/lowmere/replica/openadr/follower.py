@@ -44,7 +44,6 @@ from lowmere.store.client import (
 )
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.tables import Table, refresh
-from lowmere.store.upgrade import is_upgraded
 
 if TYPE_CHECKING:
     from lowmere.replica.openadr.ven2 import Ven2
@@ -174,8 +173,7 @@ class _Follower:
 
     async def _apply(self, listed: EventList, network: Network) -> tuple[str, ...]:
         await self._take_turn()
-        has_upgraded = await is_upgraded(self._client)
-        read, wanted = await self._reader.read(listed.events, network, self._clock.now_s(), has_upgraded)
+        read, wanted = await self._reader.read(listed.events, network, self._clock.now_s())
         unread = {event_id for event_id, each in read.items() if not each.is_read}
         await refresh(self._client, self._caps)
         if listed.doubt:

@@ -47,15 +47,15 @@ class EventReader:
         self._caps: dict[str, tuple[list[Series], list[TemporaryCap]]] = {}  # by feeder
 
     async def read(
-        self, events: Sequence[Event], network: Network, now_s: float, is_upgraded: bool
+        self, events: Sequence[Event], network: Network, now_s: float
     ) -> tuple[dict[str, Reading], Wanted]:
         """Each event's reading by its id, and the caps that all of them make."""
-        if (basis := (network, now_s // DAY_S, is_upgraded)) != self._basis:
+        if (basis := (network, now_s // DAY_S)) != self._basis:
             self._basis, self._readings = basis, {}
         read, by_feeder = dict[str, Reading](), defaultdict[str, list[Series]](list)
         for event in events:
             if not (reading := self._readings.get(event.digest)):
-                reading = reading_of(event, network, self._config, now_s, is_upgraded)
+                reading = reading_of(event, network, self._config, now_s)
                 await asyncio.sleep(0)  # The API shares this process.
             read[event.event_id] = reading
         self._readings = {each.digest: read[each.event_id] for each in events if each.digest}
@@ -63,7 +63,7 @@ class EventReader:
             by_feeder[series.place.feeder_id].append(series)
         self._caps = {name: last for name, last in self._caps.items() if last[0] == by_feeder.get(name)}
         for feeder_id in by_feeder.keys() - self._caps.keys():
-            self._caps[feeder_id] = by_feeder[feeder_id], caps_from(by_feeder[feeder_id], packs=is_upgraded)
+            self._caps[feeder_id] = by_feeder[feeder_id], caps_from(by_feeder[feeder_id])
             await asyncio.sleep(0)
         now = int(now_s // INTERVAL_S)
         return read, {name: within_budget(caps, now) for name, (_, caps) in self._caps.items()}

@@ -23,14 +23,14 @@ FEWEST_AHEAD = 9  # steps that a cap keeps, however many caps there are
 Span = tuple[float, float, float]  # the start and the end in s, and the kW
 
 
-def caps_from(series: Sequence[Series], packs: bool = True) -> list[TemporaryCap]:
-    """The caps that hold, not yet `announced`. A replica of the last release can't read them if `packs`."""
+def caps_from(series: Sequence[Series]) -> list[TemporaryCap]:
+    """The caps that hold, not yet `announced`."""
     by_target, caps = defaultdict[object, list[Series]](list), list[TemporaryCap]()
     for each in series:
         by_target[each.place, each.direction].append(each)
     for each, spans in (pair for same in by_target.values() for pair in _by_rank(same)):
         target = {"branch_id": each.place.branch_id, "site_id": each.place.site_id}
-        own = _packed(spans) if packs else [TemporaryCap.between(*span, 0) for span in spans]
+        own = _packed(spans)
         caps += [replace(cap, event_id=each.event_id, direction=each.direction, **target) for cap in own]
     return caps
 

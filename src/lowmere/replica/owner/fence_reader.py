@@ -12,7 +12,6 @@ from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, RevisionIs, revision_of, under
 from lowmere.store.feeder_log import Fenced, persist
-from lowmere.store.upgrade import is_upgraded_in
 
 RENEW_S = 1.0
 LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
@@ -97,11 +96,10 @@ class FenceReader:
         """Every feeder's fence. They are read only if some feeder has changed hands."""
         await asyncio.sleep(GATHER_S)
         wait_s, self._wait_s, self._next = self._wait_s, 0.0, None
-        (moved, fences), gets = self._known, [Get(layout.UPGRADED), Get(layout.MOVED), _OWNERS]
+        (moved, fences), gets = self._known, [Get(layout.MOVED), _OWNERS]
         result = await self._client.txn([RevisionIs(layout.MOVED, moved)], (), gets, wait_s)
         if not result.succeeded:
-            upgraded, marks, owners = result.items
+            marks, owners = result.items
             fences = {layout.feeder_of(each.key): each.revision for each in owners}
-            # An earlier release changes an owner, and does not write that key.
-            self._known = (revision_of(marks) if marks and is_upgraded_in(upgraded) else _UNKNOWN), fences
+            self._known = (revision_of(marks) if marks else _UNKNOWN), fences
         return fences

@@ -17,7 +17,7 @@ from msgspec import Struct, convert, msgpack
 from msgspec.structs import replace
 
 from lowmere.core.grid.time import MAX_SKEW_S
-from lowmere.core.protocol.codec import converts, decode, encode, encode_as
+from lowmere.core.protocol.codec import converts, decode
 from lowmere.core.protocol.settings import Settings, Timings
 from lowmere.errors import Unavailable
 from lowmere.replica.ownership.clock_leads import ClockLeads
@@ -40,7 +40,7 @@ from lowmere.store.client import (
     value_of,
 )
 from lowmere.store.ordered_writes import OrderedWriter
-from lowmere.store.upgrade import GENERATION, is_upgraded_in
+from lowmere.store.upgrade import GENERATION, encode_gated, is_upgraded_in
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
@@ -48,7 +48,6 @@ DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the st
 # same load to the next worker.
 BEAT_S_PER_FARM = 0.0001
 
-EARLIER_FORMAT = 2  # of heartbeats, until every replica is upgraded
 READ_ALL_BEATS = 120  # between reads of every owner, in case one was changed by hand
 CLOCK_LOOKS = 10
 LEAD_LOOK_S = 1.0  # at least
@@ -61,7 +60,8 @@ class WrongClock(Unavailable):
 class Heartbeat(Struct, frozen=True):
     """What a worker stores, every `beat_s`, to show that it is alive."""
 
-    FORMAT: ClassVar[int] = 3
+    FORMAT: ClassVar[int] = 4
+    RELEASED_FORMAT: ClassVar[int] = 3
 
     worker: WorkerId
     wall_s: float
@@ -74,7 +74,7 @@ class Heartbeat(Struct, frozen=True):
     generation: int = GENERATION  # of its software
 
 
-@converts(Heartbeat, EARLIER_FORMAT)
+@converts(Heartbeat, 2)
 def _earlier_heartbeat(body: bytes) -> Heartbeat:
     """One that names no generation is from a release before the first."""
     return convert({"generation": 0} | msgpack.decode(body), Heartbeat)
@@ -182,7 +182,8 @@ class FailureDetector:
     @property
     def admitted(self) -> list[_LastHeartbeat]:
         """The last heartbeat of each worker, alive or not, whose software may still take part."""
-        return [each for each in self.last.values() if each.beat.generation >= GENERATION * self.is_upgraded]
+        oldest = GENERATION if self.is_upgraded else GENERATION - 1
+        return [each for each in self.last.values() if each.beat.generation >= oldest]
 
     @property
     def upgraded(self) -> frozenset[str]:
@@ -276,11 +277,9 @@ class HeartbeatSender:
         me, seen = self._worker, self._detector.last
         news = has_given_up, resigned, strays, is_slow, gives_way, lacks_witness
         mine = Heartbeat(me, time.time(), *news)
-        put = Put(
-            _key_of(me), encode(mine) if self._detector.is_upgraded else encode_as(mine, EARLIER_FORMAT)
-        )
-        if not self._detector.is_upgraded or self._beats % READ_ALL_BEATS == 0:
-            self.forget_owners()  # An earlier release changes an owner, and does not write `layout.MOVED`.
+        put = Put(_key_of(me), encode_gated(mine, self._detector.is_upgraded))
+        if self._beats % READ_ALL_BEATS == 0:
+            self.forget_owners()
         upgraded, lists, self.notices, settings, beats = await self._store(put, deadline_s)
         if not settings or not (feeders := self._feeders):
             return None

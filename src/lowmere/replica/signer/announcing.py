@@ -14,7 +14,7 @@ from lowmere.core.protocol.outcome import Outcome, signers
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.replica_list import Credentials, verify_list
 from lowmere.core.protocol.signer import Vote, signed_by
-from lowmere.store.client import Client, Item, NoneNewer, Put, StoreUnavailable, unchanged, under
+from lowmere.store.client import Client, Item, Put, StoreUnavailable, unchanged, under
 from lowmere.store.layout import COMING_VOTES, FeederKeys
 from lowmere.store.votes import has_a_majority, votes_in
 
@@ -40,8 +40,8 @@ async def announce(
     vote: Vote,
     read: Sequence[Item],
     deadline_s: float,
-) -> Announced | NoneNewer:
-    """Store a vote as coming. If it has no majority behind it, returns the condition that no vote follows.
+) -> Announced | None:
+    """Store a vote as coming. Returns None if it has no majority behind it.
 
     `read` has the stored and the coming votes. One with a majority is stored once, so a slow copy catches up.
     """
@@ -56,7 +56,7 @@ async def announce(
             raise StoreUnavailable("an earlier try came first")
         revision, items = result.revision, result.items[1] + result.items[2]
         if not is_published(items, head, own):
-            return NoneNewer(keys.votes, under(keys.votes).end, revision)
+            return None
     votes, body = _in_order(items), head.outcome.body
     valid = signers(signed_by(votes, body), own.replicas)
     first = list(dict.fromkeys(each.key for each in votes if each.key in valid))[: own.replicas.majority]

@@ -50,7 +50,6 @@ from lowmere.store.copy_notes import COPY_S, until_held, watching_notes
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import evidence_in
 from lowmere.store.notices import keep_watching
-from lowmere.store.upgrade import is_upgraded_in
 from lowmere.store.votes import votes_in
 
 log = logging.getLogger(__name__)
@@ -293,10 +292,8 @@ class Signer:
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         last, key = self._record.feeders.get(feeder_id), keys.vote(own.public_key)
         gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(keys.evidence(likely_round))]
-        gets += [under(layout.COMING_VOTES + keys.votes), Get(layout.UPGRADED)]
-        digests, heads, items, early, coming, gate = (
-            await self._client.txn((), gets, (), self._deadline_s)
-        ).items
+        gets += [under(layout.COMING_VOTES + keys.votes)]
+        digests, heads, items, early, coming = (await self._client.txn((), gets, (), self._deadline_s)).items
         if not digests or recovery_epoch != self._recovery_epoch():
             return None
         (digest,), after_s = digests, self._clock.now_s()
@@ -323,12 +320,11 @@ class Signer:
         if not (self._has_copy and head and vote.signature) or is_published(items, head, own):
             return ballot
         found = await announce(self._client, keys, own, head, vote, items + coming, self._deadline_s)
-        if isinstance(found, Announced):
+        if found:
             return ballot._replace(
                 conditions=[*ballot.conditions, unchanged(keys.digest, digests)], announced=found
             )
-        # A signer of the last release may not announce, and its vote could make ours complete a majority.
-        return ballot if is_upgraded_in(gate) else ballot._replace(conditions=[*ballot.conditions, found])
+        return ballot
 
     async def _store(self, ballot: _Ballot) -> None:
         """Raises _Overtaken if the vote must be decided again."""

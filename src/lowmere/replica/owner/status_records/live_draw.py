@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.means import KEPT_INTERVALS
 from lowmere.core.live.meters import RELEARN_S
@@ -27,6 +26,7 @@ from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read
 from lowmere.store.draws import Draws, RecordedDraw, add_draws
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
+from lowmere.store.upgrade import encode_gated
 
 log = logging.getLogger(__name__)
 
@@ -111,8 +111,7 @@ class DrawRecorder:
         return owner.has_meters or bool(owner.connections and not is_ticking)
 
     def _is_due(self, owner: Owner) -> bool:
-        """An earlier release takes a record that is 5 s old for a stale one."""
-        if not owner.is_upgraded or not (recording := self._recordings.get(owner)):
+        if not (recording := self._recordings.get(owner)):
             return True
         ages_s = time.time() - recording.stored_s[0], self._clock.now_s() - recording.stored_s[1]
         return _inputs_of(owner) != recording.inputs or not all(0 <= each < LONGEST_S for each in ages_s)
@@ -131,9 +130,7 @@ class DrawRecorder:
         recording.note_binding(record)
         if (findings := _findings_in(record)) == recording.findings and not is_due:
             return
-        put = Put(
-            FeederKeys(owner.feeder_id).live, (encode if owner.is_upgraded else encode_as_format_4)(record)
-        )
+        put = Put(FeederKeys(owner.feeder_id).live, encode_gated(record, owner.is_upgraded))
         await recording.writer.txn(_fence_of(owner), [put])
         recording.stored_s, recording.inputs, recording.findings = (record.wall_s, now_s), inputs, findings
         await self._keep(owner, recording, record, now_s)

@@ -1,9 +1,8 @@
-"""While replicas are upgraded in turn, those of 0.6.0 can read all that they need of a newer owner."""
+"""A record of the draw that was stored in the middle of an upgrade from 0.6.0 opens whole."""
 
 import pytest
 from msgspec import msgpack
 
-from lowmere.core.formats.draw_record import encode_as_format_4
 from lowmere.core.live.constraint_log import ConstraintLog
 from lowmere.core.live.gain_check import GainCheck, GainFinding
 from lowmere.core.live.means import IntervalMeans, MeasuredInterval
@@ -12,22 +11,7 @@ from lowmere.core.live.record import ConstraintState, DrawRecord, Handover, Loop
 from lowmere.core.live.regulator import Regulator
 from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import decode
-from lowmere.core.protocol.records import Entry, Head, Opened, Record
-from lowmere.store import layout
-from lowmere.store.feeder_log import stored_bytes
-from tests.upgrade.test_stored_data import OldData
-
-KEYS = layout.FeederKeys("feeder")
-
-
-def test_a_rounds_log_and_outcome_keep_their_formats_so_that_any_replica_can_take_the_feeder():
-    stored = OldData("0.6.0").store
-    entries = [value for key, value in stored.items() if KEYS.entry(0) <= key < KEYS.entry(layout.LAST)]
-    assert any(isinstance(decode(value, Entry), Opened) for value in entries)
-    assert {value[0] for value in entries} == {Record.FORMAT}  # which an owner writes until all are upgraded
-    head = decode(stored[KEYS.head], Head)
-    assert stored_bytes(head, is_upgraded=False) == stored[KEYS.head]
-    assert stored_bytes(head, is_upgraded=True)[0] == Head.FORMAT
+from tests.live_loop.format_4 import encode_as_format_4
 
 
 @pytest.mark.parametrize("gain", [None, GainFinding(0.9, 0.01, 50.0, 0.95, 7.0, 0.8, False)])
