@@ -20,10 +20,9 @@ def main() -> None:
     parser.add_argument("--late", type=float, default=0.05, help="the part of all replies that are late")
     parser.add_argument("--late-s", type=float, nargs=2, default=(1.0, 12.0), help="by between these")
     parser.add_argument("--outages", type=float, default=0.08, help="of a farm in an hour, of 20 s to 2 h")
-    parser.add_argument("--polled", action="store_true", help="run the last release's live sum")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    feeder, began_s = Feeder(options.farms, options.seed, is_upgraded=not options.polled), time.process_time()
+    feeder, began_s = Feeder(options.farms, options.seed), time.process_time()
     rng = feeder.rng
     feeder.delay_s = lambda farm, reply: rng.uniform(*options.late_s) if rng.random() < options.late else 0.0
     for _ in range(options.hours * HOUR):
@@ -53,9 +52,7 @@ def main() -> None:
     print(f"a mean farm's month, if no ack is shared: {sum(month_mb.values()):.0f} MB ({kinds})")
     answers = sum(count for (_, kind), count in feeder.messages.items() if kind.endswith("Answer"))
     kept = sum(
-        size
-        for (_, kind), size in feeder.bytes.items()
-        if kind.startswith(("Entry", "TickEntry", "TickAnswer", "StockQ", "StockS"))
+        size for (_, kind), size in feeder.bytes.items() if kind.startswith(("Entry", "StockQ", "StockS"))
     )
     print(f"a keeper's hour: {kept / answers * HOUR / 1e6:.2f} MB more, without framing")
     print(f"CPU in all: {(time.process_time() - began_s) / feeder.ticks * 1000:.1f} ms a tick")

@@ -2,8 +2,8 @@
 
 from weakref import WeakKeyDictionary
 
+from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import Held
 from lowmere.replica.link.peer import ShareHolder
 
 _RELAYS = WeakKeyDictionary()  # by owner
@@ -22,7 +22,7 @@ async def attend(owner, connection, card, ready=None, relay=None):
     owner.joined(connection, card, ready, relay or sound)
     try:
         while (message := await connection.receive()) and owner.connections.get(card.site_id) is connection:
-            if isinstance(message, Held):
+            if isinstance(message, MaskedShare):
                 answer(machine.from_farm, card.site_id, message)
             else:
                 owner.received(connection, message)

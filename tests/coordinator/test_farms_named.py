@@ -3,13 +3,9 @@
 from msgspec.structs import replace
 
 from lowmere.core.protocol.messages import HealthReport
-from lowmere.core.secagg.mask_keys import SignedMaskKey
-from lowmere.replica.monitoring.diagnosis import find_alarms
 from lowmere.replica.monitoring.notes import notes_due
-from lowmere.replica.owner.status_records.farm_reports import SOFTWARE
-from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor
-from tests.coordinator.test_monitor import FARMS, ROSTER, WELL, faults_after
+from tests.coordinator.test_monitor import FARMS, WELL, faults_after
 
 roster, scene, prompt = test_monitor.roster, test_monitor.scene, test_monitor.prompt
 DEAD = HealthReport("1.0", ("meter",))
@@ -42,24 +38,3 @@ async def test_the_alarm_names_five_of_many_farms_and_counts_the_rest(prompt):
     await faults_after(prompt, dict.fromkeys(FARMS, DEAD))
     text, _ = await fault_alarm(prompt)
     assert sum(each in text for each in FARMS) == 5 and f"and {len(FARMS) - 5} more" in text
-
-
-async def test_connected_farms_that_are_too_old_for_the_check_need_upgrading_and_are_not_silent(prompt):
-    participants = prompt.owner.machine.participants
-    for site_id in FARMS:
-        participants.note_release(site_id, is_upgraded=False)
-        participants.joined(prompt.clock.now_s(), SignedMaskKey(site_id, ROSTER.feeder_id, b"", b""))
-    participants.give_up_on(FARMS)  # as a check does
-    participants.left(prompt.clock.now_s(), FARMS[0])
-    await faults_after(prompt, dict.fromkeys(FARMS, HealthReport(SOFTWARE, ())))
-    await prompt.recorder.record()
-    health = await prompt.monitor.current_health()
-    feeder = replace(health.feeders[0], version=1)
-    found = {
-        each.kind: each.text for each in find_alarms(replace(health, feeders=(feeder,)), RecoveryMarker())
-    }
-    assert feeder.silent == 1 and "no_farm_in_touch" not in found
-    assert (
-        f"{ROSTER.feeder_id}: {len(FARMS)} of {len(FARMS)} farms need upgrading"
-        in found["farm_software_differs"]
-    )

@@ -3,7 +3,9 @@
 import pytest
 
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.live_sum.messages import Ready
 from lowmere.core.protocol.messages import Hello
+from lowmere.core.secagg.live.shares import NONCE_BYTES
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.replica.link.greeting import OtherFormat, read_greeting
 from tests.protocol.test_formats import released
@@ -25,9 +27,10 @@ def test_a_greeting_in_our_format_is_read():
     ("data", "advice"),
     [
         (released("Hello")[0], "upgrade this farm"),
+        (encode(Hello(HELLO.card, False, live_sum=Ready(bytes(NONCE_BYTES), ()))), "upgrade this farm"),
         (bytes([Hello.FORMAT + 1]) + encode(["Hello", *range(20)])[1:], "upgrade the replicas"),
     ],
-    ids=["earlier", "later"],
+    ids=["earlier", "with no datagrams", "later"],
 )
 def test_another_wire_format_is_refused_in_words_that_the_first_release_can_read(data, advice):
     assert read(data) == OtherFormat(data[0])

@@ -56,22 +56,22 @@ async def test_the_record_is_stored_only_under_the_owners_fence_and_is_in_no_bac
 def test_a_record_names_the_signed_replica_list_and_the_recovery(changed):
     def context(**changes: object) -> bytes:
         named = {"replica_list": b"signed", "recovery_epoch": 0, "first_round": 0} | changes
-        store = SimpleNamespace(**named, is_upgraded=True, replicas=SimpleNamespace(majority=2))
+        store = SimpleNamespace(**named, replicas=SimpleNamespace(majority=2))
         live_sum = LiveSum("f", 1, SimulatedClock(START_S), {}, None, print)
-        live_sum.resume(SumRecord(), store, store, store)
+        live_sum.resume(SumRecord(), store, store)
         live_sum.machine.follow(0.0, SumPlan(SITES, RANGES, 0.0))
-        return live_sum.machine.carried.record().context
+        return live_sum.machine.record().context
 
     assert (context(**{changed: 1}) == context()) == (not changed)
 
 
 @pytest.mark.parametrize("has_lease", [False, True])
 def test_the_keepers_are_asked_only_under_the_signals_lease(has_lease):
-    store = SimpleNamespace(replica_list=b"", is_upgraded=True, replicas=SimpleNamespace(majority=2))
+    store = SimpleNamespace(replica_list=b"", replicas=SimpleNamespace(majority=2))
     live_sum = LiveSum("f", 1, SimulatedClock(START_S), {}, None, print)
-    live_sum.resume(SumRecord(), store, store, RecoveryMarker())
+    live_sum.resume(SumRecord(), store, RecoveryMarker())
     live_sum.signals = SimpleNamespace(has_lease=has_lease)
-    assert live_sum.machine.carried.may_ask() == has_lease
+    assert live_sum.machine.may_ask() == has_lease
 
 
 def test_a_farm_that_came_back_with_no_session_is_told_of_each_absence_before_every_open_until_it_answers():

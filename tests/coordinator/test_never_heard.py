@@ -27,11 +27,3 @@ async def test_farms_that_the_last_check_knew_are_not_called_never_heard(
     monkeypatch.setattr(last_decisions, "read_evidence", as_restored)
     await scene.recorder.record()
     assert (await scene.feeder()).never_heard == never_heard
-
-
-async def test_a_farm_that_is_held_until_its_upgrade_is_shown_in_fallback(scene):
-    scene.owner.acknowledged |= dict.fromkeys(FARMS, 1)
-    for is_upgraded in False, True:
-        scene.owner.machine.participants.note_release(FARMS[0], is_upgraded)
-        await scene.recorder.record()
-        assert await scene.in_fallback() == FARMS[: 1 - is_upgraded]

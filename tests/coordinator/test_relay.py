@@ -11,7 +11,6 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Ack,
-    FallBack,
     Hello,
     MaskedShare,
     Ping,
@@ -201,14 +200,6 @@ async def test_a_second_controller_on_another_relay_replaces_the_first_which_is_
     await settle()
     assert second.is_in and not first.is_open and first.heard[-1].reason == "replaced"
     assert FARMS[0] in ownership(scene).connections
-
-
-@pytest.mark.parametrize("nonce", [b"", bytes(16)], ids=["0.5.0", "upgraded"])
-async def test_only_a_farm_that_greets_as_the_last_release_does_is_sent_to_its_share(scene, nonce):
-    hello = Hello(workload.card(FARMS[0]), False, keeper_nonce=nonce)
-    farm = scene.connect("b", Farm(FARMS[0], first=encode(hello)))
-    await settle()
-    assert farm.is_in and bool(farm.of_kind(FallBack)) == (not nonce)
 
 
 @pytest.mark.parametrize("boot", [bytes(8), b""], ids=["by datagram", "in its session"])

@@ -3,7 +3,6 @@
 import contextlib
 import copy
 from functools import cache
-from typing import get_args
 
 import pytest
 
@@ -19,7 +18,6 @@ from lowmere.core.protocol.live_sum.messages import (
     StockTags,
     TickTiming,
 )
-from lowmere.core.protocol.live_sum.polled.messages import PolledToFarm, Stock
 from lowmere.core.protocol.messages import from_farm, to_farm
 from lowmere.core.protocol.meter_messages import Compare, Excess, excess_steps, from_meter, to_meter
 from lowmere.core.secagg.masks import Refusal
@@ -34,10 +32,10 @@ from tests.secagg.test_live_hostile import (
 
 
 @cache
-def heard_by_a_keeper(is_upgraded: bool) -> tuple[Feeder, list]:
+def heard_by_a_keeper() -> tuple[Feeder, list]:
     """Each message that a keeper hears, with its machine as it was just before."""
-    feeder, hostile = with_a_hostile_keeper(is_upgraded=is_upgraded)
-    hostile.tamper = only(PadStock | Stock, lambda stock: without_seeds(stock, 1))
+    feeder, hostile = with_a_hostile_keeper()
+    hostile.tamper = only(PadStock, lambda stock: without_seeds(stock, 1))
     keeper, heard = feeder.keepers()[0][1], []
     hear = keeper.hear
     keeper.hear = lambda message: heard.append((copied(keeper.machine), message)) or hear(message)
@@ -50,11 +48,9 @@ def copied(machine):
     return copy.deepcopy(machine, {id(each): each for each in shared})
 
 
-@pytest.mark.parametrize(
-    "kind", [DealPads, StockQuery, PassedSeeds, StockTags, TickTiming, EntryPiece, *get_args(PolledToFarm)]
-)
+@pytest.mark.parametrize("kind", [DealPads, StockQuery, PassedSeeds, StockTags, TickTiming, EntryPiece])
 def test_a_farm_answers_or_refuses_whatever_an_owner_says(kind, record_property):
-    feeder, heard = heard_by_a_keeper(kind not in get_args(PolledToFarm))
+    feeder, heard = heard_by_a_keeper()
     at = next(index for index, (_, message) in enumerate(heard) if isinstance(message, kind))
     accepted = 0
     for rng in tries(kind.__name__, 400, record_property):
@@ -70,7 +66,7 @@ def test_a_farm_answers_or_refuses_whatever_an_owner_says(kind, record_property)
 
 @pytest.mark.parametrize("seed", range(4))
 def test_whatever_a_keeper_sends_the_owner_loses_no_tick_and_stays_in_its_range(seed, record_property):
-    feeder, hostile = with_a_hostile_keeper(seed=seed, is_upgraded=seed < 3)
+    feeder, hostile = with_a_hostile_keeper(seed=seed)
     inputs, said = tries(f"live {seed}", 3000, record_property), {}
 
     def flood(reply):

@@ -7,12 +7,8 @@ from msgspec.structs import replace
 from lowmere.core.control.health import Scale
 from lowmere.core.grid.history import WEEK
 from lowmere.core.grid.site import DAY
-from lowmere.core.limits import usable_sums
 from lowmere.core.limits.export import needed_share_of, share_of
-from lowmere.core.limits.gaps import BLOCKS
 from lowmere.core.limits.inequality import Terms
-from lowmere.core.protocol.messages import Check
-from lowmere.core.protocol.owner import attempts
 from tests.limits.coop import FEEDER, START, Coop, steady_kw
 from tests.protocol.world import World
 
@@ -75,14 +71,10 @@ def test_under_an_export_cap_the_fallback_allowance_leaves_room_for_hidden_deman
     assert coop.published
 
 
-@pytest.mark.parametrize("is_upgraded", [True, False], ids=["this release", "the last"])
-def test_an_unproved_farm_counts_at_its_connection_with_an_owner_of_either_release(is_upgraded, monkeypatch):
+def test_an_unproved_farm_counts_at_its_connection():
     def worst_day_kw(is_unproved):
         world = World(import_kw=200)
         world.farms["farm-03"].battery.scale = Scale.UNPROVED if is_unproved else Scale.PROVED
         return Terms.from_stored(world.play(1).verdict.idle_terms).summed_kw.mean()
 
-    if not is_upgraded:
-        monkeypatch.setattr(attempts, "Check", lambda *fields, reserves_unmeasured: Check(*fields))
-        monkeypatch.setattr(usable_sums, "unmeasured_kw", lambda gaps: np.zeros((len(gaps), BLOCKS)))
     assert 150 < worst_day_kw(True) - worst_day_kw(False) < 210

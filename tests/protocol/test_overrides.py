@@ -59,15 +59,6 @@ def test_farms_that_are_ahead_of_a_restored_store_go_to_their_shares_too(kept):
     assert in_fallback(world) == {True}
 
 
-def test_a_farm_of_the_last_release_keeps_to_its_share_until_it_is_upgraded():
-    world = World()
-    for round, is_upgraded in enumerate([False, False, True], 1):
-        world.owner.participants.note_release("farm-03", is_upgraded)
-        assert world.play(round).version == round
-        held = {site_id for site_id, farm in world.farms.items() if farm.limits.in_fallback(world.moment)}
-        assert held == (set() if is_upgraded else {"farm-03"})
-
-
 def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it():
     world = World()
     world.play(1)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from lowmere.core.control.planner import BatteryParams, Targets
@@ -21,7 +22,6 @@ from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.core.protocol.live_sum.keeping import entry_in
 from lowmere.core.protocol.live_sum.messages import EntryAnswer, EntryPiece, LiveFromFarm, LiveToFarm, Ready
-from lowmere.core.protocol.live_sum.polled.messages import TickAnswer, TickEntry
 from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.field import P
@@ -94,7 +94,7 @@ class LiveOwnership(Ownership):
         schedule.record(Started(fence, clock.uptime_s()))
         token = _ownership.set(self)
         super().__init__(schedule, fence, clock)
-        self.owner.is_upgraded = schedule.is_upgraded
+        self.owner.is_upgraded = True
         _ownership.reset(token)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
@@ -130,9 +130,7 @@ class LiveFarm(Farm):
             if reply := self._answer(message):
                 connection.send(reply)
             self._is_retimed.set()
-            if isinstance(reply, EntryAnswer | TickAnswer) and self._faults.strikes(
-                "keeper is asked too much"
-            ):
+            if isinstance(reply, EntryAnswer) and self._faults.strikes("keeper is asked too much"):
                 self._pry(message)
         else:
             self._schedule.record(FarmHeard(self.site_id, message))
@@ -180,8 +178,6 @@ class LiveFarm(Farm):
         self._schedule.record(FarmHeard(self.site_id, message))
         with suppress(Refusal):
             reply = self._machine.live.received(self._clock.uptime_s(), message)
-            if isinstance(reply, TickAnswer) and self._lie == "false answers":
-                reply = replace(reply, total=(reply.total + 10**5) % P)
             if isinstance(reply, EntryAnswer) and self._lie == "false answers":
                 reply = replace(reply, totals=((reply.totals[0] + 10**5) % P,))
             if reply:
@@ -189,13 +185,13 @@ class LiveFarm(Farm):
             return reply
         return None
 
-    def _pry(self, asked: EntryPiece | TickEntry) -> None:
+    def _pry(self, asked: EntryPiece) -> None:
         """Ask for the same tick without one farm, and for the next with seven."""
-        whole = asked.entry if isinstance(asked, TickEntry) else entry_in([asked])
+        whole = entry_in([asked])
         numbers, ages, ciphers = whole.reports()
         for tick, count in (whole.tick, len(numbers) - 1), (whole.tick + 1, 7):
             entry = Entry.of(tick, numbers[:count], ages[:count].astype(np.uint8), ciphers[:count])
-            self._answer(TickEntry(asked.epoch, entry))
+            self._answer(EntryPiece(asked.epoch, tick, 0, 1, msgpack.encode(entry)))
 
     def _take(self, connection: Connection, message: Signal | Pong) -> None:
         receiver, uptime_s = self._machine.battery.signal, self._clock.uptime_s()
@@ -247,7 +243,6 @@ class LiveSchedule(Schedule):
         self._loop, self._calm_s = PausingLoop(), STORMY_S
         self._silent_until_s = dict.fromkeys(METERS, 0.0)
         self.feeder = replace(workload.FEEDER, cap_kw=CAP_KW, metered=seed % 3 == 0)
-        self.is_upgraded = seed % 7 != 6  # If not, the live sum is polled.
         self.hostile = (self.rng.choice(list(workload.SITES)),) if seed % 2 else ()
         self._rosters: list[frozenset[str]] = []
         round_s = self.settings.round_s

@@ -6,7 +6,6 @@ from collections import defaultdict
 from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, TickReport
-from lowmere.core.protocol.live_sum.polled.messages import Report
 from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.increments import SILENT_S
@@ -45,7 +44,7 @@ class LiveChecker(Checker):
                 self._sampled(event)
             case events.FarmHeard(site_id, message):
                 self._heard(site_id, message)
-            case events.FarmSaid(site_id, TickReport() | Report() as report):
+            case events.FarmSaid(site_id, TickReport() as report):
                 self._reports[site_id].opened(report)
             case events.FarmSaid(site_id, message) if isinstance(message, LiveFromFarm):
                 self._reports[site_id].sent(message, site_id not in self._hostile)

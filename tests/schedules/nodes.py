@@ -16,6 +16,7 @@ from lowmere.core.protocol.messages import (
     Check,
     FromFarm,
     Instruction,
+    MaskedShare,
     Query,
     Rejected,
     ToFarm,
@@ -24,7 +25,6 @@ from lowmere.core.protocol.messages import (
     to_farm,
 )
 from lowmere.core.protocol.records import Decided, Entry, Evidence, Head
-from lowmere.core.protocol.relay.messages import Held
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.owner.feeder_owner import Owner
@@ -166,7 +166,7 @@ class Connection:
         self._carry(self._arrive, from_farm(encode(message)))
 
     def _arrive(self, message: FromFarm) -> None:
-        if self.relay and isinstance(message, Held):
+        if self.relay and isinstance(message, MaskedShare):
             self.relay.from_farm(self.site_id, message)
         else:
             self._inbox.put_nowait(message)

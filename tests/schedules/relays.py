@@ -6,8 +6,9 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import FromRelay, Held, HeldShares, ToRelay
+from lowmere.core.protocol.relay.messages import FromRelay, HeldShares, ToRelay
 from lowmere.replica.link.peer import ShareHolder
 from tests.schedules.faults import Faults
 
@@ -46,7 +47,7 @@ class Relay:
         self.connections: list[Connection] = []
         self.holder = ShareHolder(name, lambda _, __, message: self._carry(self._from_owner, encode(message)))
 
-    def from_farm(self, site_id: str, message: Held) -> None:
+    def from_farm(self, site_id: str, message: MaskedShare) -> None:
         self._machine.from_farm(site_id, message)
         self._flush()
 

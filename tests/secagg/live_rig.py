@@ -8,7 +8,6 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.epoch import Epoch
@@ -20,13 +19,11 @@ from lowmere.core.protocol.live_sum.messages import (
     TickReport,
     TickToFarm,
 )
-from lowmere.core.protocol.live_sum.owner import OwnerStart
+from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
-from lowmere.core.protocol.live_sum.polled.either import EitherSum
-from lowmere.core.protocol.live_sum.polled.messages import Report
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import FromRelay, Held, ToRelay
+from lowmere.core.protocol.relay.messages import FromRelay, ToRelay
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, TOP_LEVEL, Ranges, SumReading
 from lowmere.core.secagg.mask_keys import mask_public_key, public_key, sign_card
@@ -50,7 +47,6 @@ class Farm:
         self.keyring = Keyring(self.secret, self.card, public_key(ENROLMENT))
         self.tamper: Callable[[LiveFromFarm], LiveFromFarm | None] = lambda reply: reply
         self.relay = RELAYS[0]  # through which it connects
-        self.is_old = False  # It greets as a farm of the last release.
         self.line = 0  # Each session has its own number, and 0 is none.
         self.is_silent = False  # Its line is down, but the owner has not been told.
         self.free_s = {True: 0.0, False: 0.0}  # by direction, since a connection keeps its order
@@ -62,7 +58,6 @@ class Farm:
     def restart(self) -> None:
         self.machine = FarmLiveSum(self.card, self.keyring, 0.0, self._read)
         self.machine.entropy = self.feeder.rng.bytes
-        self.machine.polled.is_signalled = lambda uptime_s: self.feeder.repeats
         self._timer_s = math.inf
 
     def _read(self, uptime_s: float) -> tuple[float, float] | None:
@@ -77,12 +72,11 @@ class Farm:
             return None
 
     def _said(self, reply: LiveFromFarm | None) -> LiveFromFarm | None:
-        if isinstance(reply, TickReport | Report) and reply is not self.feeder.last_said.get(self.site_id):
+        if isinstance(reply, TickReport) and reply is not self.feeder.last_said.get(self.site_id):
             self.feeder.last_said[self.site_id] = reply
-            has_value = reply.shares if isinstance(reply, TickReport) else reply.ciphers
-            if has_value or reply.tick not in self.sent_kw:
+            if reply.shares or reply.tick not in self.sent_kw:
                 self.sent_kw[reply.tick] = self.feeder.kw[self.place]
-            for share in reply.shares if isinstance(reply, TickReport) else ():
+            for share in reply.shares:
                 by_stock = self.shared_kw.setdefault(reply.tick, {})
                 by_stock.setdefault((share.epoch, share.number), self.feeder.kw[self.place])
         if (due_s := self.machine.report_due_s) != self._timer_s and due_s < math.inf:
@@ -96,20 +90,9 @@ class Farm:
 
 
 class Feeder:
-    """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact.
+    """Farms whose draws are whole kW and new at each tick, so that a sum with no noise must be exact."""
 
-    Unless `is_upgraded`, the sum is polled. With `repeats`, polled farms send reports unasked.
-    """
-
-    def __init__(
-        self,
-        count: int = 12,
-        seed: int = 0,
-        noise_kw: float = 0.0,
-        is_upgraded: bool = True,
-        repeats: bool = True,
-    ) -> None:
-        self.is_upgraded, self.repeats = is_upgraded, repeats
+    def __init__(self, count: int = 12, seed: int = 0, noise_kw: float = 0.0) -> None:
         self.rng, self.now_s, self.fence = np.random.default_rng(seed), START_S, 0
         self.farms = [Farm(self, place) for place in range(count)]
         self.by_id = {farm.site_id: farm for farm in self.farms}
@@ -145,17 +128,17 @@ class Feeder:
     @property
     def deals(self) -> int:
         """How many the present owner has made."""
-        return self.owner.carried.deals.count + self.owner.polled.deals.count
+        return self.owner.deals.count
 
     @property
     def tick(self) -> int:
         """The owner's."""
-        return self.owner._in_use._clock.tick
+        return self.owner._clock.tick
 
     def lose_owner(self) -> None:
         """Every session ends. Farms go on reporting to their relays."""
         self.fence += 1
-        self.owner = EitherSum(OwnerStart("f", 0, 0), self.now_s, None, lambda: False, lambda: False)
+        self.owner = OwnerLiveSum(OwnerStart("f", 0, 0), self.now_s)
 
     def new_owner(self, clock_ahead_s: float = 0.0, replays: bool = True, relays=RELAYS) -> None:
         """Replace the owner, with one that has links to these relays. No farm has a session with it yet."""
@@ -163,7 +146,8 @@ class Feeder:
         start = OwnerStart(
             "f", self.fence, int((self.now_s + clock_ahead_s) // TICK_S), 2, self.cluster, self.record
         )
-        self.owner = EitherSum(start, self.now_s, None, lambda: self.is_upgraded, lambda: self.has_lease)
+        self.owner = OwnerLiveSum(start, self.now_s)
+        self.owner.may_ask = lambda: self.has_lease
         self.owner.follow(self.now_s, self.plan)
         self.relays: dict[str, RelayMachine] = {}
         self._is_storing = False
@@ -184,9 +168,7 @@ class Feeder:
     def connect(self, farm: Farm) -> None:
         farm.line, farm.is_silent, farm.free_s = next(self._numbers), False, {True: 0.0, False: 0.0}
         ready = farm.machine.ready()
-        self.owner.joined(
-            self.now_s, farm.card, replace(ready, tagged=None) if farm.is_old else ready, farm.relay
-        )
+        self.owner.joined(self.now_s, farm.card, ready, farm.relay)
         self._flush()
 
     def disconnect(self, farm: Farm) -> None:
@@ -240,10 +222,7 @@ class Feeder:
         data = self._noted(farm, reply, encode(reply))
 
         def arrive() -> None:
-            if isinstance(message := decode(data, LiveFromFarm), Held):
-                self._relay(farm.relay).from_farm(farm.site_id, message)
-                self._flush()
-                return
+            message = decode(data, LiveFromFarm)
             last = self.last_relayed.get(farm.site_id)
             if (
                 isinstance(message, TickReport)
@@ -283,16 +262,16 @@ class Feeder:
     def _store(self, fence: int, record: SumRecord) -> None:
         if fence == self.fence:
             self.record, self._is_storing = decode(encode(record), SumRecord), False
-            self.owner.carried.stored(self.now_s, record)
+            self.owner.stored(self.now_s, record)
             self._flush()
 
     def _flush(self) -> None:
         if self.tick != self._tick and self.epochs:
             self.ticks, self.kw = self.ticks + 1, self.next_kw()
         self._tick = self.tick
-        if self.owner.carried.has_unstored and not self._is_storing:
+        if self.owner.has_unstored and not self._is_storing:
             self._is_storing = True
-            self.after(STORE_S, partial(self._store, self.fence, self.owner.carried.record()))
+            self.after(STORE_S, partial(self._store, self.fence, self.owner.record()))
         answers = [(name, each) for name, relay in self.relays.items() for each in relay.outbox()]
         for relay, message in self.owner.relay_outbox() + answers:
             for delay_s in self.link_delays_s(relay):

@@ -16,7 +16,6 @@ from lowmere.core.protocol.live_sum.messages import (
     TickReport,
     TickTiming,
 )
-from lowmere.core.protocol.live_sum.polled.messages import TickEntry
 from lowmere.core.secagg.field import WORD, P
 from lowmere.core.secagg.keeper import UNREADABLE
 from lowmere.core.secagg.live.keeper import Keeper
@@ -35,9 +34,9 @@ from lowmere.core.secagg.masks import SEED_BYTES, Refusal
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, Farm, Feeder
 
 
-def with_a_hostile_keeper(count: int = 12, seed: int = 0, is_upgraded: bool = True) -> tuple[Feeder, Farm]:
+def with_a_hostile_keeper(count: int = 12, seed: int = 0) -> tuple[Feeder, Farm]:
     """The first keeper of the first group, before it has heard anything."""
-    feeder = Feeder(count, seed, is_upgraded=is_upgraded)
+    feeder = Feeder(count, seed)
     return feeder, feeder.keepers()[0][0]
 
 
@@ -231,7 +230,7 @@ def test_a_keeper_answers_each_tick_for_one_entry(asked):
     with pytest.raises(Refusal, match="with another entry"):
         keeper.machine.received(0, entry_of(last, [0] * 19, later=0))
     with pytest.raises(Refusal, match="has been answered"):
-        keeper.machine.received(0, TickEntry(last.epoch, msgpack.decode(last.data, type=Entry)))
+        keeper.machine.keeping.epochs[last.epoch].keeper.answer(msgpack.decode(last.data, type=Entry))
     with pytest.raises(Refusal, match="but its pieces name tick"):
         keeper.machine.received(0, replace(entry_of(last, [0] * 19, later=0), tick=last.tick + 1))
 

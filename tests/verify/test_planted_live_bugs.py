@@ -67,9 +67,9 @@ TICKING_ON = provocation(
 PRYING = provocation(
     EPOCH,
     "self.send_entry()",
-    "from lowmere.core.protocol.live_sum.polled.messages import TickEntry; "
-    "tick % 20 or [self._send(list(self.keepers.seats), TickEntry(self.terms.epoch, Entry.of(tick, "
-    "last.numbers[n:], ages[n:], last.ciphers[n:]))) for n in ((7,) if tick % 40 else (0, 1))]",
+    "tick % 20 or [self._send(list(self.keepers.seats), EntryPiece(self.terms.epoch, tick, 0, 1, "
+    "msgpack.encode(Entry.of(tick, last.numbers[n:], ages[n:], last.ciphers[n:])))) "
+    "for n in ((7,) if tick % 40 else (0, 1))]",
 )
 # The true entry could overtake the one of seven farms, which keepers would then refuse as a repeat.
 WITHHOLDING = provocation(

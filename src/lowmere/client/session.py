@@ -18,7 +18,6 @@ from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
 from lowmere.core.protocol.datagrams.messages import Sealed
-from lowmere.core.protocol.live_sum.polled.messages import Poll
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
@@ -297,7 +296,7 @@ class Session:
                     self._take_welcome(address, message)
                 case _ if self.owner or isinstance(message, messages.NewRoundInputs):
                     reply = self._handler.hear(message)  # A new farm gets its prices before it can take part.
-            is_tick = isinstance(message, messages.Signal | Poll | Sealed)
+            is_tick = isinstance(message, messages.Signal | Sealed)
             self._limits.heard(_now_s(), is_tick=is_tick, is_pong=isinstance(message, messages.Pong))
             if isinstance(message, messages.Pong) and not message.fence:
                 self._limits.take_rest(message.rest_s, place=self._salt[0] / 256)

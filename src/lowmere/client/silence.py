@@ -71,7 +71,7 @@ class SilenceLimits:
         self._pinged_s, self._is_answered = now_s, False
 
     def heard(self, now_s: float, *, is_tick: bool = False, is_pong: bool = False) -> None:
-        """Note a message. Polls and live signals come at every tick, so they are a heartbeat at no cost."""
+        """Note a message. Live signals come at every tick, so they are a heartbeat at no cost."""
         self.heard_s, self._pings = now_s, min(self._pings + 1, 100) if is_pong else 0
         self.is_doubted = False
         if is_pong and not self._is_answered:

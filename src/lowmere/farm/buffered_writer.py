@@ -21,7 +21,6 @@ from lowmere.core.limits.peaks import ALL_DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch, TickFromFarm, TickReport
-from lowmere.core.protocol.live_sum.polled.messages import Report, Stock, TickAnswer
 from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
@@ -93,7 +92,7 @@ class BufferedWriter:
         live sum's messages of every tick, which share one record.
         """
         kind, size_bytes = type(message).__name__, len(encode(message))
-        if isinstance(message, TickFromFarm | Report | TickAnswer):
+        if isinstance(message, TickFromFarm):
             self._tally(address, message, size_bytes)
             await self.sync()
             return True
@@ -181,13 +180,12 @@ class BufferedWriter:
 
         return recorded_dial
 
-    def _tally(self, address: str, message: TickFromFarm | Report | TickAnswer, size_bytes: int) -> None:
+    def _tally(self, address: str, message: TickFromFarm, size_bytes: int) -> None:
         key = address, type(message).__name__
         so_far = self._tallies.get(key) or SentMessage(self._clock.now_s(), *key, 0, {"messages": 0})
         contents = so_far.contents | {"messages": so_far.contents["messages"] + 1, "last_tick": message.tick}
-        if isinstance(message, TickReport | Report):
-            values = message.shares if isinstance(message, TickReport) else message.ciphers
-            contents["masked_values"] = contents.get("masked_values", 0) + len(values)
+        if isinstance(message, TickReport):
+            contents["masked_values"] = contents.get("masked_values", 0) + len(message.shares)
             contents["highest_beyond"] = max(contents.get("highest_beyond", 0), message.beyond)
         self._tallies[key] = replace(so_far, size_bytes=so_far.size_bytes + size_bytes, contents=contents)
 
@@ -254,9 +252,9 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         gaps = fields.pop("gaps")
         fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}
         fields["unmeasured_kw"] = list(gaps.unmeasured_kw)
-    if isinstance(message, PadStock | Stock):
+    if isinstance(message, PadStock):
         fields |= asdict(fields.pop("pads"))
-    if isinstance(message, MaskedShare | Sketch | MaskTotal | PadStock | Stock | StockSketch):
+    if isinstance(message, MaskedShare | Sketch | MaskTotal | PadStock | StockSketch):
         fields |= {
             name: f"[{len(data)} unreadable bytes]" for name, data in fields.items() if type(data) is bytes
         }

@@ -12,7 +12,6 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.live_sum.keeping import entry_in
 from lowmere.core.protocol.live_sum.messages import EntryPiece, LiveToFarm
-from lowmere.core.protocol.live_sum.polled.messages import TickEntry
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.records import Decided, Evidence, Opened
 from lowmere.core.secagg.live.shares import Entry
@@ -77,8 +76,8 @@ class WholeChecker(LiveChecker):
             case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
                 self._heard_cap_kw[site_id] = unpack(message.outlook.cap_kw)[:2].min()
             case history.FarmHeard(site_id, message):
-                if isinstance(message, EntryPiece | TickEntry):
-                    entry = message.entry if isinstance(message, TickEntry) else entry_in([message])
+                if isinstance(message, EntryPiece):
+                    entry = entry_in([message])
                     self._asked_s.setdefault(entry, self.now_s)
                 if isinstance(message, messages.Signal) and message.releases_awards:
                     self._released_s[site_id] = max(self._released_s[site_id], self._issued_s(message))

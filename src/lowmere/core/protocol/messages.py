@@ -253,7 +253,7 @@ class Check(Message, frozen=True):
     sum_format: Number
     keeper_nonces: tuple[KeeperNonce, ...] = ()  # each keeper's, in the order of `keepers`
     wants_saving: bool = True  # False once a sum has held yesterday's: more would average its noise away
-    reserves_unmeasured: bool = False  # for `Gaps.unmeasured_kw`. If not, a farm adds that to its values.
+    reserves_unmeasured: bool = True  # Only a farm of 0.7.0 reads it: see `Gaps.unmeasured_kw`.
 
 
 class MaskedShare(Message, frozen=True):

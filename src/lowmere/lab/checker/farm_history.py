@@ -19,7 +19,6 @@ from lowmere.core.protocol.live_sum.messages import (
     StockTags,
     TickReport,
 )
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     Check,
@@ -179,15 +178,15 @@ class FarmHistory:
         for before, message in run.ticks:
             self._recent_kw.extendleft(steps_kw[done:before])
             done = before
-            if isinstance(message, EntryPiece | TickEntry):
+            if isinstance(message, EntryPiece):
                 self._live.heard(message)
-            elif isinstance(message, TickReport | Report):
+            elif isinstance(message, TickReport):
                 self._sent_report(message, is_honest)
             else:
                 self._live.sent(message, is_honest)
         self._recent_kw.extendleft(steps_kw[done:])
 
-    def _sent_report(self, report: TickReport | Report, is_honest: bool) -> None:
+    def _sent_report(self, report: TickReport, is_honest: bool) -> None:
         """A report may be from the interval before, and shows the battery before its next step."""
         column = self._interval - self._data.fleet.first_interval
         for stock, kw in self._live.opened(report, is_honest):
@@ -241,7 +240,7 @@ class FarmHistory:
     def _received(self, message: bytes | str) -> None:
         rounds = self._observed.rounds
         match got := self._data.large(message) if isinstance(message, str) else to_farm(message):
-            case DealPads() | Deal() | StockQuery() | StockTags():
+            case DealPads() | StockQuery() | StockTags():
                 self._live.heard(got)
             case Receipt():
                 upload = self._upload(got.round)
@@ -322,7 +321,7 @@ class FarmHistory:
             case MaskTotal() if event.disk:
                 self._keeper.sent(message, event.disk)
                 self._observed.rounds[message.round].totals[message.attempt, self._site_id] = message.total
-            case PadStock() | Stock() | StockSketch():
+            case PadStock() | StockSketch():
                 self._live.sent(message, self._is_honest())
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)

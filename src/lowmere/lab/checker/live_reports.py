@@ -25,7 +25,6 @@ from lowmere.core.protocol.live_sum.messages import (
     StockTags,
     TickReport,
 )
-from lowmere.core.protocol.live_sum.polled.messages import Deal, Report, Stock, TickAnswer, TickEntry
 from lowmere.core.secagg.live.shares import Entry, Range, Terms
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.unmasking import GROUPS, PRIME, Unmasker, shows_through, stream
@@ -76,7 +75,7 @@ class LiveReports:
 
     def __init__(self, site_id: str, unmasker: Unmasker, epochs: Epochs, report: CheckReport) -> None:
         self._site_id, self._unmasker, self._epochs, self._report = site_id, unmasker, epochs, report
-        self._deals: dict[int, DealPads | Deal] = {}  # by epoch
+        self._deals: dict[int, DealPads] = {}  # by epoch
         self._stocks: dict[int, OpenedStock] = {}  # by name
         self._tagged: dict[tuple[int, int], int] = {}  # those names, by epoch and number
         self._pieces: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)  # by epoch and tick
@@ -84,8 +83,7 @@ class LiveReports:
         self._queries: dict[tuple[int, int], StockQuery] = {}  # by epoch and first stock
         self._kept: dict[int, Terms] = {}  # by epoch
         self._challenges: dict[bytes, int] = {}  # by seal
-        # The last few, each after its epoch, by their answer's type and tick. A piece can overtake a poll.
-        self._entries: dict[tuple[type, int], tuple[int, Entry]] = {}
+        self._entries: dict[int, tuple[int, Entry]] = {}  # the last few, each after its epoch, by tick
         self._answered: dict[tuple[bytes, int], tuple[int, ...]] = {}  # by the epoch's digest, and tick
         self._digests: dict[int, bytes] = {}  # of those that it keeps, by epoch
 
@@ -96,36 +94,29 @@ class LiveReports:
                 self._tagged[message.epoch, message.number] = message.name
             case EntryPiece():
                 self._heard_piece(message)
-            case DealPads() | Deal():
+            case DealPads():
                 self._deals[message.terms.epoch] = message
             case StockQuery():
                 self._queries[message.terms.epoch, message.first] = message
-            case TickEntry():
-                self._note_entry(TickAnswer, message.entry.tick, message.epoch, message.entry)
 
     def _heard_piece(self, piece: EntryPiece) -> None:
         (pieces := self._pieces[piece.epoch, piece.tick])[piece.index] = piece.data
         if len(pieces) == piece.count:
             data = b"".join(data for _, data in sorted(self._pieces.pop((piece.epoch, piece.tick)).items()))
-            self._note_entry(EntryAnswer, piece.tick, piece.epoch, msgpack.decode(data, type=Entry))
-
-    def _note_entry(self, answer: type, tick: int, epoch: int, entry: Entry) -> None:
-        self._entries[answer, tick] = epoch, entry
-        self._entries.pop((answer, tick - PADS), None)
+            self._entries[piece.tick] = piece.epoch, msgpack.decode(data, type=Entry)
+            self._entries.pop(piece.tick - PADS, None)
 
     def sent(self, message: LiveFromFarm, is_honest: bool) -> None:
         """Judges a stock, or a keeper's answer. A hostile farm's stock is only opened."""
         match message:
-            case PadStock() | Stock() if deal := self._deals.get(message.epoch):
+            case PadStock() if deal := self._deals.get(message.epoch):
                 self._sent_stock(deal, message, is_honest)
             case StockSketch() if query := self._queries.get((message.epoch, message.first)):
                 self._sent_sketch(query)
-            case EntryAnswer() | TickAnswer() if is_honest and (
-                asked := self._entries.get((type(message), message.tick))
-            ):
+            case EntryAnswer() if is_honest and (asked := self._entries.get(message.tick)):
                 self._sent_answer(*asked, message.totals)
 
-    def opened(self, report: TickReport | Report, is_honest: bool = True) -> list[tuple[OpenedStock, float]]:
+    def opened(self, report: TickReport, is_honest: bool = True) -> list[tuple[OpenedStock, float]]:
         """Judges a report's pads. Returns the kW that it stands for under each sound stock."""
         values = []
         for name, cipher in self._ciphers(report, is_honest):
@@ -141,10 +132,8 @@ class LiveReports:
                 values.append((stock, low_kw + (high_kw - low_kw) * (cipher ^ stock.pads[slot]) / TOP_LEVEL))
         return values
 
-    def _ciphers(self, report: TickReport | Report, is_honest: bool) -> Iterable[tuple[int, int]]:
+    def _ciphers(self, report: TickReport, is_honest: bool) -> Iterable[tuple[int, int]]:
         """Each stock's name and cipher. A report may show replicas no words but those that its stock did."""
-        if isinstance(report, Report):
-            return report.ciphers.items()
         named = [(self._tagged.get((share.epoch, share.number), -1), share) for share in report.shares]
         for name, share in named if is_honest else ():
             if (stock := self._stocks.get(name)) and 0 <= (
@@ -157,7 +146,7 @@ class LiveReports:
                 self._epochs[stock.terms].shared_ticks.add(report.tick)
         return [(name, share.cipher) for name, share in named]
 
-    def _sent_stock(self, deal: DealPads | Deal, stock: PadStock | Stock, is_honest: bool) -> None:
+    def _sent_stock(self, deal: DealPads, stock: PadStock, is_honest: bool) -> None:
         terms, shared, digest = deal.terms, stock.pads, digest_of(deal.terms)
         seals = [shared.seals[at : at + SEAL_BYTES] for at in range(0, len(shared.seals), SEAL_BYTES)]
         known = self._epochs[terms].stocks

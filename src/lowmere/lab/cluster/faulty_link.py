@@ -14,6 +14,7 @@ from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickReport
 from lowmere.core.protocol.messages import (
     FromFarm,
     Hello,
+    MaskedShare,
     OwnerChanged,
     Ping,
     Pong,
@@ -22,7 +23,6 @@ from lowmere.core.protocol.messages import (
     ToFarm,
     Welcome,
 )
-from lowmere.core.protocol.relay.messages import Held
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.cluster.faulty_datagrams import LossyLine, RecentRequests
 from lowmere.lab.fleet.faults import SiteFaults
@@ -53,7 +53,9 @@ class _Counted:
         self.datagrams: deque[Sealed] = deque()  # likewise
 
     async def send(self, message: FromFarm) -> None:
-        is_for_relay = isinstance(message, Held) or (isinstance(message, Ping) and message.uptime_s is None)
+        is_for_relay = isinstance(message, MaskedShare) or (
+            isinstance(message, Ping) and message.uptime_s is None
+        )
         self.session.sent = 0 if isinstance(message, Hello) else self.session.sent + (not is_for_relay)
         await self._connection.send(message)
 

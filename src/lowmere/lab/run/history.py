@@ -30,7 +30,6 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.core.protocol.live_sum.messages import EntryPiece, TickFromFarm, TickTiming
-from lowmere.core.protocol.live_sum.polled.messages import Poll, Report, TickAnswer, TickEntry
 from lowmere.core.protocol.messages import (
     Ack,
     FromFarm,
@@ -54,8 +53,8 @@ _MARKER = b"\xf0LM\x0f"
 _HOLE = b"\0"  # stands for events that could not be written
 _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
 
-TickMessage = TickFromFarm | EntryPiece | Report | TickEntry | TickAnswer
-_EVERY_TICK = Signal, TickTiming, EntryPiece, Poll, TickEntry
+TickMessage = TickFromFarm | EntryPiece
+_EVERY_TICK = Signal, TickTiming, EntryPiece
 
 
 class OnDisk(Struct, frozen=True, array_like=True):
@@ -292,7 +291,7 @@ class HistoryRecorder:
     def _sent(self, connection: int, message: FromFarm) -> None:
         if isinstance(message, Sealed):
             return
-        if isinstance(message, TickFromFarm | Report | TickAnswer):
+        if isinstance(message, TickFromFarm):
             self._ticks.append((len(self._steps_kw), message))
             return
         disk = self._on_disk() if isinstance(message, Ack | MaskedShare | Sketch | MaskTotal) else None
@@ -311,9 +310,9 @@ class HistoryRecorder:
         now_s = self._clock.now_s()
         if isinstance(message, Signal):
             self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
-        elif isinstance(message, TickTiming | Poll):
+        elif isinstance(message, TickTiming):
             return
-        elif isinstance(message, EntryPiece | TickEntry):
+        elif isinstance(message, EntryPiece):
             self._ticks.append((len(self._steps_kw), message))
         elif isinstance(message, Pong) and message != self._pong:  # Each signal's datagram repeats it.
             self._pong = message

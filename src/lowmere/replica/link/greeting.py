@@ -19,6 +19,8 @@ class OtherFormat(NamedTuple):
         """The answer, which every release can read, and shows in the farm's status."""
         behind = "this farm" if self.format < Hello.FORMAT else "the replicas"
         text = f"the farm speaks wire format {self.format}, and the replicas {Hello.FORMAT}: upgrade {behind}"
+        if self.format == Hello.FORMAT:
+            text = "the farm runs a release before 0.7.0: upgrade this farm"
         return Rejected(0, "malformed", text)
 
 
@@ -40,4 +42,6 @@ def read_greeting(data: bytes, site_id: str, enrolment_key: bytes) -> Hello | Re
         return first if isinstance(first, Rejected) else Rejected(0, "unexpected", "say Hello")
     if first.card.site_id != site_id or not first.card.is_signed_by(enrolment_key):
         return Rejected(0, "unknown", "the card does not match the certificate")
+    if isinstance(first, Hello) and first.live_sum and first.live_sum.tagged is None:
+        return OtherFormat(Hello.FORMAT)  # 0.5.0 and 0.6.0 share our number, but know no datagrams.
     return first

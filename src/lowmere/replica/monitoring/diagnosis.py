@@ -259,13 +259,7 @@ def _reported(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
     if untimed := feeder.reports.faults.get(NO_TIMER):
         text = f"{untimed} of {feeder.farms} farms would pass a later cap on export if their computers failed"
         yield Alarm(AlarmKind.FARMS_NOT_CURTAILING, f"{text}, since their inverters have no timers. {see}")
-    if too_old := feeder.reports.too_old:
-        text = (
-            f"{too_old} of {feeder.farms} farms need upgrading. Until then no round's check includes them, "
-            f"and they keep to their shares. {see}"
-        )
-        yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)
-    elif feeder.other_software:
+    if feeder.other_software:
         text = f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
         yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)
 

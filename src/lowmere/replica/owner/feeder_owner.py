@@ -31,7 +31,7 @@ from lowmere.core.protocol.meter_messages import Compare
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.owner.round_config import RoundConfig, RoundDelays
-from lowmere.core.protocol.relay.messages import FromRelay, LiveFromRelay
+from lowmere.core.protocol.relay.messages import FromRelay, TickFromRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
@@ -156,7 +156,7 @@ class Owner:
                 self._count_clocks(machine)
                 self.machine = self.clock_check.machine = machine
                 self.loaded.set()
-                self.live_sum.resume(sum_record, self._log, self._own, stored.gap)
+                self.live_sum.resume(sum_record, self._own, stored.gap)
                 self.live_sum.begin(signals)
                 self._on_change()
                 tasks.create_task(self.live_sum.run())
@@ -183,7 +183,7 @@ class Owner:
 
     @property
     def is_upgraded(self) -> bool:
-        """Whether every replica runs this release. The worker sets it before `run`, and once it changes."""
+        """Whether no replica runs the last release. The worker sets it before `run`, and once it changes."""
         return self._log.is_upgraded
 
     @is_upgraded.setter
@@ -282,7 +282,7 @@ class Owner:
         """Take a relay's message about the shares that it holds."""
         if not (machine := self.machine):
             return
-        if isinstance(message, LiveFromRelay):
+        if isinstance(message, TickFromRelay):
             self.live_sum.from_relay(name, message)
         else:
             machine.from_relay(self._now(), name, message)

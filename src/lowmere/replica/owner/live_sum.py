@@ -15,13 +15,12 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickFromFarm, TickReport, TickToFarm
-from lowmere.core.protocol.live_sum.owner import OwnerStart
+from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
-from lowmere.core.protocol.live_sum.polled.either import EitherSum
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.meter_messages import Compare, Excess
-from lowmere.core.protocol.relay.messages import LiveFromRelay
+from lowmere.core.protocol.relay.messages import TickFromRelay
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.secagg.live.values import TICK_S, Quantity, SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -55,7 +54,7 @@ class LiveSum:
         """`tell_meters` tells the meters whether readings are wanted, and sends them any question."""
         self._feeder_id, self._fence, self._clock, self._window = feeder_id, fence, clock, window
         self._groups = groups or TickGroups()
-        self._start(lambda: False, 1, b"", SumRecord())
+        self._start(1, b"", SumRecord())
         self.on_reading: Callable[[SumReading], None] = self._steer  # A simulation adds load here.
         self.signals: SignalSender | None = None  # while the feeder is loaded
         # Sends a tick's message to these farms, and returns those that it must go to in their sessions.
@@ -71,18 +70,16 @@ class LiveSum:
         self._sleep: asyncio.Task[None] | None = None
         self._wake_s, self._logged_epoch = math.inf, -1
 
-    def resume(self, record: SumRecord, feeder_log: FeederLog, own: Credentials, gap: RecoveryMarker) -> None:
+    def resume(self, record: SumRecord, own: Credentials, gap: RecoveryMarker) -> None:
         """Go on from the last owner's record, if it is of these replicas and this store. `begin` follows."""
         cluster = encode((own.replica_list, gap.recovery_epoch, gap.first_round))
-        self._start(lambda: feeder_log.is_upgraded, own.replicas.majority, cluster, record)
+        self._start(own.replicas.majority, cluster, record)
 
-    def _start(
-        self, is_upgraded: Callable[[], bool], majority: int, cluster: bytes, record: SumRecord
-    ) -> None:
+    def _start(self, majority: int, cluster: bytes, record: SumRecord) -> None:
         first_tick = int(self._clock.now_s() // TICK_S)
         start = OwnerStart(self._feeder_id, self._fence, first_tick, majority, cluster, record)
-        self.machine = EitherSum(start, self._clock.uptime_s(), self._window, is_upgraded, self._has_lease)
-        self.machine.carried.deals.on_sent = self.machine.polled.deals.on_sent = self._flush
+        self.machine = OwnerLiveSum(start, self._clock.uptime_s(), self._window)
+        self.machine.may_ask, self.machine.deals.on_sent = self._has_lease, self._flush
 
     async def run(self) -> NoReturn:
         """Do what is due, until cancelled."""
@@ -105,15 +102,15 @@ class LiveSum:
             tasks.create_task(self.absences.keep_stored(feeder_log.put_absences))
             while True:
                 await self._is_unstored.wait()
-                await feeder_log.put_sum_record(record := self.machine.carried.record())
+                await feeder_log.put_sum_record(record := self.machine.record())
                 self._is_unstored.clear()
-                self.machine.carried.stored(self._clock.uptime_s(), record)
+                self.machine.stored(self._clock.uptime_s(), record)
                 self._flush()
 
     @property
     def awaits_replicas(self) -> bool:
         """Whether a record is on its way to the store, or a tick to the relays."""
-        return self._is_unstored.is_set() or self.machine.carried.is_reserving
+        return self._is_unstored.is_set() or self.machine.is_reserving
 
     @property
     def wants_readings(self) -> bool:
@@ -131,7 +128,7 @@ class LiveSum:
         """Stop for good, and leave the deals' window to the worker's other feeders."""
         self.signals = None
         self.machine.follow(self._clock.uptime_s(), None)
-        self._groups.leave(self.machine.carried)
+        self._groups.leave(self.machine)
 
     def follow(self) -> None:
         """Sum what the live loop now needs. Call it when the roster, the noise or the meters have changed."""
@@ -184,10 +181,10 @@ class LiveSum:
         for site_id, message, age_s in heard:
             if isinstance(message, TickReport):
                 reports.append((site_id, message, age_s))
-            elif reading := self.machine.carried.received(now_s, site_id, message, age_s):
+            elif reading := self.machine.received(now_s, site_id, message, age_s):
                 self._take(reading)
         if reports:
-            self.machine.carried.received_reports(now_s, reports)
+            self.machine.received_reports(now_s, reports)
         self._flush()
 
     def relay_linked(self, name: str) -> None:
@@ -195,9 +192,10 @@ class LiveSum:
         self.machine.relay_linked(self._clock.uptime_s(), name)
         self._flush()
 
-    def from_relay(self, name: str, message: LiveFromRelay) -> None:
+    def from_relay(self, name: str, message: TickFromRelay) -> None:
         """Take a relay's message."""
-        self._take(self.machine.from_relay(self._clock.uptime_s(), name, message))
+        self.machine.from_relay(self._clock.uptime_s(), name, message)
+        self._flush()
 
     def relay_lost(self, name: str) -> None:
         """The link to a relay has ended."""
@@ -249,7 +247,7 @@ class LiveSum:
                     connection.write(framed)
         if self._sleep and self._on_feeders_clock(machine.wake_s) < self._wake_s - TIMER_SLACK_S:
             self._sleep.cancel()
-        if machine.carried.has_unstored:
+        if machine.has_unstored:
             self._is_unstored.set()
         if (epochs := machine.deals.epochs) and epochs[-1].terms.epoch != self._logged_epoch:
             self._log_epoch(epochs[-1])

@@ -23,6 +23,7 @@ from lowmere.core.protocol.datagrams.messages import FarmNames, OffersDatagrams,
 from lowmere.core.protocol.messages import (
     MAX_FARM_MESSAGE_BYTES,
     Hello,
+    MaskedShare,
     OwnerChanged,
     Ping,
     Pong,
@@ -30,7 +31,6 @@ from lowmere.core.protocol.messages import (
     Renew,
     TryAnother,
 )
-from lowmere.core.protocol.relay.messages import Held
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.settings import Timings
 from lowmere.core.secagg.mask_keys import SignedMaskKey
@@ -224,7 +224,7 @@ class Relay:
                 return
         if isinstance(message, Sealed):
             self.datagrams.take(message.data, farm.socket)
-        elif farm.sums and isinstance(message, Held):
+        elif farm.sums and isinstance(message, MaskedShare):
             farm.sums.from_farm(farm.socket.site_id, message)
         elif farm.worker:
             farm.worker.link.send(wire.Forward(farm.session, data), _size(data), can_wait=only_tells_time)

@@ -2,8 +2,9 @@
 
 import asyncio
 
+from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import Held, ToRelay
+from lowmere.core.protocol.relay.messages import ToRelay
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.messages import ForOwner
@@ -19,7 +20,7 @@ class RelaySums:
         self._machine = RelayMachine(asked)
         self._held = 0  # farms' messages that the owner has yet to hear of
 
-    def from_farm(self, site_id: str, message: Held) -> None:
+    def from_farm(self, site_id: str, message: MaskedShare) -> None:
         """Take the message of a farm that the owner has admitted."""
         self._machine.from_farm(site_id, message)
         if not self._held:

@@ -38,7 +38,6 @@ def answer_hello(owner: Owner, connection: Peer, hello: Hello, relay: ShareHolde
         return False
     connection.write(frame(owner.welcome))
     owner.roster_sync.greet(connection, hello)
-    machine.participants.note_release(card.site_id, is_upgraded=bool(hello.keeper_nonce))
     owner.datagrams.greeted(card.site_id, hello.boot)
     owner.joined(connection, card, hello.live_sum, relay, hello.keeper_nonce)
     return True

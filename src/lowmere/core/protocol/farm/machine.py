@@ -58,7 +58,6 @@ class FarmMachine:
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )
         self.live.is_doubted = lambda: Condition.LOAD_MAY_BE_HIDDEN in self.battery.health
-        self.live.polled.is_signalled = lambda uptime_s: bool(self.battery.fresh_signal(uptime_s))
         self.live.counted_peak_kw = self.round.counted_peak_kw
         self._note_if_outgrown()
 

@@ -11,8 +11,6 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.bids import Bids
-from lowmere.core.limits.gaps import unmeasured_kw
-from lowmere.core.limits.summed import LAYOUT, Summed
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
@@ -202,9 +200,6 @@ class FarmRound:
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
         values = self._check_vector(battery, outlook.now, self._bids, trust.saved.absences)
         gaps = self._gaps(battery, outlook.now, trust.saved.absences)
-        if not check.reserves_unmeasured:  # The last release's owner, during an upgrade
-            summed = Summed(**LAYOUT.unpack(values)).with_unmeasured(unmeasured_kw([gaps]))
-            values = LAYOUT.pack(**summed._asdict())
         if check.wants_saving:
             values = self.savings.added_to(values, outlook)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds

@@ -7,7 +7,6 @@ cryptography.
     owner.py    tick.py and presence.py time the ticks; deals.py says when to deal; takeover.py and record.py
                 go on from the last owner; epoch.py, with stocks.py and keepers.py, checks and sums
     farm.py     reporter.py masks its values; keeping.py is its work as a keeper
-    polled/     the last release's live sum, for upgrades
 
 Farms and keepers enforce these rules for themselves, whatever the owner asks:
 

@@ -4,14 +4,13 @@ import math
 import zlib
 from collections import deque
 from collections.abc import Callable
-from typing import Generic, TypeVar
 
 from lowmere.core.protocol.live_sum.deal_window import FARMS_PER_STOCK, QUEUE_S, DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.messages import Ready
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.presence import Presence
-from lowmere.core.protocol.live_sum.stocks import BATCH_WAIT_S
+from lowmere.core.protocol.live_sum.stocks import BATCH_WAIT_S, Send
 from lowmere.core.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM, draw_keepers
 from lowmere.core.secagg.live.aggregator import MOST_SPAN_KW
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, Seat, Terms
@@ -29,8 +28,6 @@ KEEPER_TERM_S = 4 * 3600.0
 # One farm's restarts earn a deal once in such a term, which is 3 MB a month. This many can be saved up.
 MOST_RESTARTS = 3
 _KEEPERS = GROUPS * GROUP_SIZE
-
-AnyEpoch = TypeVar("AnyEpoch", bound=Epoch)
 
 
 class DealBudget:
@@ -72,7 +69,7 @@ class DealBudget:
         self._dealt_s = now_s
 
 
-class Deals(Generic[AnyEpoch]):
+class Deals:
     """One owner's epochs. Call `advance` after any change, and once the clock shows `wake_s`."""
 
     def __init__(
@@ -81,14 +78,14 @@ class Deals(Generic[AnyEpoch]):
         now_s: float,
         presence: Presence,
         window: DealWindow,
-        new_epoch: Callable[[Terms, SumPlan], AnyEpoch],
+        send: Send,
     ) -> None:
         """`name` is the feeder's id and the owner's fence."""
-        self._name, self._presence, self._window, self._new_epoch = name, presence, window, new_epoch
+        self._name, self._presence, self._window, self._send = name, presence, window, send
         self.on_sent: Callable[[], None] = lambda: None  # Another feeder's call can make room for our deals.
         self.farms_per_stock = FARMS_PER_STOCK
         self.plan: SumPlan | None = None
-        self.epochs: list[AnyEpoch] = []  # the one in use, and perhaps one that is to follow it
+        self.epochs: list[Epoch] = []  # the one in use, and perhaps one that is to follow it
         self.count, self.budget = 0, DealBudget(now_s)
         self.is_urgent = False  # No epoch works, so the newest one's first tick need not wait for its time.
         self.early_due_s = self._due_s = self._window_due_s = math.inf
@@ -102,7 +99,7 @@ class Deals(Generic[AnyEpoch]):
         batches_s = (epoch.checks.due_s for epoch in self.epochs)
         return min(self.early_due_s, self._due_s, self._window_due_s, *batches_s)
 
-    def epoch(self, name: int) -> AnyEpoch | None:
+    def epoch(self, name: int) -> Epoch | None:
         """The epoch with this name, unless it has ended."""
         for epoch in self.epochs:
             if epoch.terms.epoch == name:
@@ -136,12 +133,12 @@ class Deals(Generic[AnyEpoch]):
                 epoch.queue.reported(site_id)
                 self._window_due_s = min(self._window_due_s, now_s)
 
-    def stock_came(self, now_s: float, epoch: AnyEpoch, site_id: str) -> None:
+    def stock_came(self, now_s: float, epoch: Epoch, site_id: str) -> None:
         """Widen the window, if this stock was awaited."""
         if site_id in epoch.queue.awaited(now_s):
             self._window.stock_came(now_s)
 
-    def stocks_passed(self, now_s: float, epoch: AnyEpoch) -> None:
+    def stocks_passed(self, now_s: float, epoch: Epoch) -> None:
         """Ask for an early tick if no epoch was working, since every grant is about to lapse."""
         if self.is_urgent and epoch is self.epochs[-1] and len(epoch.stocked) >= MIN_SUM:
             is_whole = len(epoch.stocked) >= len(self._eligible())
@@ -199,7 +196,7 @@ class Deals(Generic[AnyEpoch]):
         self._window_due_s = now_s + QUEUE_S if self._have_undealt(self.epochs) else math.inf
 
     @staticmethod
-    def _have_undealt(epochs: list[AnyEpoch]) -> bool:
+    def _have_undealt(epochs: list[Epoch]) -> bool:
         return any(epoch.queue.undealt and not epoch.is_inherited for epoch in epochs)
 
     def _is_time_to_switch(self) -> bool:
@@ -214,10 +211,10 @@ class Deals(Generic[AnyEpoch]):
             return True
         return not ((old.ages(tick) <= oldest) & (new.ages(tick) == NOT_COUNTED)).any()
 
-    def _is_ending(self, epoch: AnyEpoch) -> bool:
+    def _is_ending(self, epoch: Epoch) -> bool:
         return self._presence.tick >= epoch.terms.first_tick + EPOCH_TICKS - RENEW_TICKS
 
-    def _has_failed(self, epoch: AnyEpoch) -> bool:
+    def _has_failed(self, epoch: Epoch) -> bool:
         return epoch.keepers.have_failed(self._presence.is_there)
 
     def _deal_if_due(self, now_s: float) -> None:
@@ -252,7 +249,7 @@ class Deals(Generic[AnyEpoch]):
         drawn = {seat.card.site_id for group in self._draw() for seat in group}
         return len(drawn - unreliable) > seats - len(unreliable)
 
-    def _restarted(self, epoch: AnyEpoch) -> list[str]:
+    def _restarted(self, epoch: Epoch) -> list[str]:
         """The keepers that are back in a session, without their shares."""
         presence, seats = self._presence, epoch.keepers.seats.items()
         return [
@@ -269,7 +266,7 @@ class Deals(Generic[AnyEpoch]):
         # A keeper may still hold another owner's epoch, and must not take it for this one.
         name = zlib.crc32(f"{fence} {self.count} {tick} {now_s}".encode())
         terms = Terms(fence, name, tick + 1, plan.ranges.quantity, plan.noise_kw, groups)
-        self.epochs[1:] = [epoch := self._new_epoch(terms, plan)]
+        self.epochs[1:] = [epoch := Epoch(terms, plan, self._send)]
         answering = self._presence.answering()
         for site_id in self._presence.connected:
             if site_id in answering:
@@ -277,7 +274,7 @@ class Deals(Generic[AnyEpoch]):
             else:
                 epoch.put_off(site_id)
 
-    def _works(self, epoch: AnyEpoch) -> bool:
+    def _works(self, epoch: Epoch) -> bool:
         has_pads = self._presence.tick < epoch.terms.first_tick + EPOCH_TICKS
         return has_pads and len(epoch.stocked) >= MIN_SUM and not self._has_failed(epoch)
 

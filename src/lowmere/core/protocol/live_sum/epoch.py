@@ -1,7 +1,7 @@
 """One epoch of the live sum at the owner: it tags stocks that pass, and sums the reports that use them."""
 
 import secrets
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +13,6 @@ from lowmere.core.protocol.live_sum.messages import (
     PIECE_BYTES,
     DealPads,
     EntryPiece,
-    LiveToFarm,
     Ready,
     Share,
     StockSketch,
@@ -27,7 +26,6 @@ from lowmere.core.secagg.live.shares import (
     JUST_BEYOND,
     SLOT_BYTES,
     Entry,
-    Range,
     SharedPads,
     Terms,
     carried_total,
@@ -120,7 +118,7 @@ class Epoch:
         """Ask at most so many of the queued farms for a stock. Returns how many it asked."""
         site_ids = self.queue.take(now_s, most)
         for site_id in site_ids:
-            self._send([site_id], self._deal(self.plan.range_at(self._places[site_id])))
+            self._send([site_id], DealPads(self.terms, self.plan.range_at(self._places[site_id])))
         return len(site_ids)
 
     def add_stock(self, now_s: float, card: SignedMaskKey, pads: SharedPads) -> None:
@@ -136,7 +134,7 @@ class Epoch:
 
     def check_batch(self) -> None:
         """Have the stocks that are waiting checked. Of each, it keeps only a sketch and the tags."""
-        self.checks.begin_batch().sketch_own()
+        self.checks.begin_batch()
 
     def add_sketch(self, keeper: str, sketch: StockSketch) -> None:
         """Take a keeper's sketch of a batch."""
@@ -146,15 +144,12 @@ class Epoch:
         """Whether a farm's tags may be on their way in the epoch's first tick. It then reports again."""
         return tick == self.terms.first_tick and site_id in self._receipts
 
-    def _deal(self, range: Range) -> LiveToFarm:
-        return DealPads(self.terms, range)
-
-    def _offer(self, now_s: float, card: SignedMaskKey, pads: SharedPads, relay: str = "") -> int | None:
+    def _offer(self, now_s: float, card: SignedMaskKey, pads: SharedPads) -> int | None:
         """Returns the stock's number, if it is taken."""
         self.queue.came(now_s, card.site_id)
         number = None
         if (place := self._places.get(card.site_id)) is not None:
-            offer = Offer(card, self.plan.range_at(place), pads, self.plan.section_at(place), relay)
+            offer = Offer(card, self.plan.range_at(place), pads, self.plan.section_at(place))
             number = self.checks.add(now_s, offer, are_more_to_ask=bool(self.queue.undealt))
         if self.checks.offers and (self.queue.is_empty or now_s >= self.checks.due_s):
             self.check_batch()
@@ -229,7 +224,11 @@ class Epoch:
 
     def add_answer(self, keeper: str, tick: int, totals: tuple[int, ...]) -> SumReading | None:
         """Take a keeper's answer. Returns the tick's reading, if this completes it."""
-        return self._add_part(tick, lambda: self.keepers.add_answer(keeper, totals))
+        if not (asked := self._asked) or tick != asked.entry.tick:
+            return None
+        was_totalling = self.is_totalling
+        self.keepers.add_answer(keeper, totals)
+        return self._reading(asked, parts) if was_totalling and (parts := self._parts(asked)) else None
 
     def end_tick(self, connected: Container[str], is_congested: bool) -> None:
         """Stop waiting for the keepers. One with no session is not blamed for a sketch that it owes.
@@ -242,13 +241,6 @@ class Epoch:
         )
         self.checks.end_tick()
         self._asked = None
-
-    def _add_part(self, tick: int, add: Callable[[], object]) -> SumReading | None:
-        if not (asked := self._asked) or tick != asked.entry.tick:
-            return None
-        was_totalling = self.is_totalling
-        add()
-        return self._reading(asked, parts) if was_totalling and (parts := self._parts(asked)) else None
 
     def _parts(self, asked: Asked) -> list[Sequence[int]]:
         """The replicas' totals and each group's, once all are in."""

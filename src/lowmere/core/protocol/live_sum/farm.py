@@ -23,7 +23,6 @@ from lowmere.core.protocol.live_sum.messages import (
     TickTiming,
     timer_name,
 )
-from lowmere.core.protocol.live_sum.polled.farm import PolledFarm
 from lowmere.core.protocol.live_sum.reporter import Reporter
 from lowmere.core.secagg.live.client import Pads
 from lowmere.core.secagg.live.shares import MAX_EPOCHS, SLOT_BYTES, TAG_BYTES, PadShares
@@ -79,7 +78,6 @@ class FarmLiveSum(Reporter):
     ) -> None:
         super().__init__(card, keyring, least_noise_kw, read_kw)
         self.keeping = Keeping(self.new_keeper, self._random_bytes)
-        self.polled = PolledFarm(self, self.keeping)
         self.last_report: TickReport | None = None  # A retry must repeat it, since its pads are spent.
         self.stocks: dict[int, CarriedStock] = {}  # by epoch, oldest first
         self._timing: TickTiming | None = None  # the last that it took
@@ -89,7 +87,7 @@ class FarmLiveSum(Reporter):
     @property
     def report_due_s(self) -> float:
         """The uptime of its next report. It has none until an owner has set its timer."""
-        return min(self._next_s, self.polled.due_s)
+        return self._next_s
 
     @property
     def tagged(self) -> tuple[int, ...]:
@@ -99,7 +97,7 @@ class FarmLiveSum(Reporter):
     def ready(self) -> Ready:
         """What it tells an owner on connecting. Call it for nothing else."""
         self._must_repeat = True
-        names = *(stock.name for stock in self.stocks.values()), *self.polled.ready()
+        names = tuple(stock.name for stock in self.stocks.values())
         return Ready(self.keeping.nonce, names, self.tagged)
 
     def received(self, uptime_s: float, message: LiveToFarm) -> LiveFromFarm | None:
@@ -125,12 +123,11 @@ class FarmLiveSum(Reporter):
             case PassedSeeds():
                 self.keeping.take_seeds(message)
                 return None
-        return self.polled.received(uptime_s, message)
 
-    def due_report(self, uptime_s: float) -> LiveFromFarm | None:
+    def due_report(self, uptime_s: float) -> TickReport | None:
         """A report that is due, if any is. After a pause it reports only for the tick that is running."""
         if uptime_s < self._next_s:
-            return self.polled.due_report(uptime_s)
+            return None
         missed = int((uptime_s - self._next_s) // TICK_S)
         self._next_tick, self._next_s = self._next_tick + missed + 1, self._next_s + (missed + 1) * TICK_S
         return self._report(uptime_s, self._next_tick - 1)

@@ -18,7 +18,6 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from lowmere.core.protocol.codec import Message, Number
-from lowmere.core.protocol.live_sum.polled.messages import PolledFromFarm, PolledToFarm
 from lowmere.core.secagg.live.shares import (
     EPOCH_TICKS,
     MAX_EPOCHS,
@@ -50,7 +49,7 @@ class Ready(Struct, frozen=True, array_like=True):
 
     nonce: Nonce  # for its seat, if it is made a keeper
     stocks: Annotated[tuple[StockName, ...], Meta(max_length=2 * MAX_EPOCHS)]
-    tagged: Epochs | None = None  # in which it can report. None from a farm of the last release.
+    tagged: Epochs | None = None  # in which it can report. A farm that sends None is too old.
 
 
 class DealPads(Message, frozen=True):
@@ -155,5 +154,5 @@ def timer_name(fence: int) -> int:
 
 TickToFarm = TickTiming | EntryPiece
 TickFromFarm = TickReport | EntryAnswer
-LiveToFarm = DealPads | StockTags | StockQuery | PassedSeeds | TickToFarm | PolledToFarm
-LiveFromFarm = PadStock | StockSketch | TickFromFarm | PolledFromFarm
+LiveToFarm = DealPads | StockTags | StockQuery | PassedSeeds | TickToFarm
+LiveFromFarm = PadStock | StockSketch | TickFromFarm

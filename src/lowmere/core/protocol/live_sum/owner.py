@@ -27,8 +27,8 @@ from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, contex
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
 from lowmere.core.protocol.live_sum.tick import EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
-from lowmere.core.protocol.relay.messages import LastAsked, LiveFromRelay, TickFromRelay, ToRelay
-from lowmere.core.secagg.live.shares import Seat, Terms
+from lowmere.core.protocol.relay.messages import LastAsked, TickFromRelay, ToRelay
+from lowmere.core.secagg.live.shares import Seat
 from lowmere.core.secagg.live.values import SumReading
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
@@ -62,7 +62,7 @@ class OwnerLiveSum:
         self._clock, self._presence, self._wait = TickClock(start.first_tick, now_s), Presence(), ReportWait()
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
-        self.deals = Deals(name, now_s, self._presence, window, self._new_epoch)
+        self.deals = Deals(name, now_s, self._presence, window, self._send)
         self._asked = AskedTicks(
             now_s if start.record.epochs else -math.inf, start.majority, start.record.reserved
         )
@@ -72,6 +72,7 @@ class OwnerLiveSum:
         self._retimed: set[str] = set()  # farms that have been sent a timing for a report, in this tick
         self._unheard: set[str] = set()  # since the takeover, until the next tick begins
         self._outbox: list[tuple[list[str], LiveToFarm]] = []
+        self.plan: SumPlan | None = None  # as last given to `follow`
 
     @property
     def wake_s(self) -> float:
@@ -118,17 +119,12 @@ class OwnerLiveSum:
 
     def follow(self, now_s: float, plan: SumPlan | None) -> None:
         """Sum this from now on, or with None nothing."""
+        self.plan = plan
         if self._inheritance:
             self._inheritance.plan = plan
         else:
             self.deals.follow(plan)
         self.advance(now_s)
-
-    def retime(self, now_s: float) -> None:
-        """Set the timer of every farm that has a session, as if it had just greeted us."""
-        self._count_ticks(now_s)
-        self._presence.renumber(self._clock.tick)
-        self._send_timing(now_s, list(self._presence.connected))
 
     def join_group(self, now_s: float, groups: TickGroups) -> None:
         """Bring the next tick nearer to those of its group. Call it only once this tick has its sum."""
@@ -214,16 +210,12 @@ class OwnerLiveSum:
         """There is a new link to a relay, which has our claim to the feeder."""
         self._asked.relay_linked(relay)
 
-    def from_relay(self, now_s: float, relay: str, message: LiveFromRelay) -> SumReading | None:
+    def from_relay(self, now_s: float, relay: str, message: TickFromRelay) -> None:
         """Take a relay's message."""
-        if isinstance(message, TickFromRelay):
-            self._asked.answered(relay, message)
-            if isinstance(message, LastAsked) or (
-                self._wait.is_held and self._asked.reserve(self._clock.tick)
-            ):
-                self._wait.resume(now_s)
-                self.advance(now_s)
-        return None
+        self._asked.answered(relay, message)
+        if isinstance(message, LastAsked) or (self._wait.is_held and self._asked.reserve(self._clock.tick)):
+            self._wait.resume(now_s)
+            self.advance(now_s)
 
     def relay_lost(self, now_s: float, relay: str) -> None:
         """The link to a relay has ended, after its farms' sessions. No stock goes with it."""
@@ -371,9 +363,6 @@ class OwnerLiveSum:
             return None
         self.deals.budget.summed_s, self._repeat_due_s = now_s, math.inf
         return reading._replace(is_timed=2 * len(self._untimed) < int((reading.age == 0).sum()))
-
-    def _new_epoch(self, terms: Terms, plan: SumPlan) -> Epoch:
-        return Epoch(terms, plan, self._send)
 
     def _send(self, site_ids: list[str], message: LiveToFarm) -> None:
         self._outbox.append((site_ids, message))

@@ -118,7 +118,7 @@ class StockChecks:
             self.due_s = now_s
         return number
 
-    def begin_batch(self) -> Batch:
+    def begin_batch(self) -> None:
         """Ask the keepers to sketch the waiting stocks, at a challenge that no farm could foresee."""
         batch = Batch(self._terms, self._count, self.offers, secrets.randbits(62))
         self._batches[batch.first], self._count = batch, self._count + len(self.offers)
@@ -126,7 +126,6 @@ class StockChecks:
         self._queried.append(batch)
         for keeper in self._keepers:
             self._query(keeper, batch)
-        return batch
 
     def greet_keeper(self, keeper: str) -> None:
         """Send a keeper that has a new session all that it may have missed."""
@@ -137,19 +136,14 @@ class StockChecks:
 
     def add_sketch(self, keeper: str, sketch: StockSketch) -> Passed:
         """Take a keeper's first sketch of a batch, if it was asked for and has the right size."""
-        if keeper not in self._keepers:
-            return []
-        return self.judge(sketch.first, lambda batch: batch.add(keeper, sketch.words, sketch.passed_on))
-
-    def judge(self, first: int, add_sketches: Callable[[Batch], object]) -> Passed:
-        """Add some sketches to the batch that is numbered from `first`."""
-        if not (batch := self._batches.get(first)):
+        if keeper not in self._keepers or not (batch := self._batches.get(sketch.first)):
             return []
         had_passed = batch.passed.copy()
-        add_sketches(batch)
-        for keeper in self._keepers:
-            self._pass_seeds(keeper, batch)
-        return [(first + at, batch.offers[at]) for at in np.flatnonzero(batch.passed & ~had_passed).tolist()]
+        batch.add(keeper, sketch.words, sketch.passed_on)
+        for each in self._keepers:
+            self._pass_seeds(each, batch)
+        passed = np.flatnonzero(batch.passed & ~had_passed).tolist()
+        return [(batch.first + at, batch.offers[at]) for at in passed]
 
     def is_behind(self, keeper: str) -> bool:
         """Whether a keeper has owed a sketch since before this tick, when most keepers had sent theirs."""

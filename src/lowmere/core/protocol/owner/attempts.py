@@ -287,7 +287,6 @@ class Attempts:
                 self.participants.keeper_nonces.get(each, b"") for group in entry.keepers for each in group
             ),
             log.proposal.wants_saving,
-            reserves_unmeasured=True,
         )
         ends_s = now + self.config.settings.timings.check_window_s
         return SecAggSession(self.config, check, self.relays, self.participants.awaited(), ends_s)

@@ -15,7 +15,6 @@ class Participants:
     def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
         self.present: dict[str, SignedMaskKey] = {}
         self.keeper_nonces: dict[str, bytes] = {}  # from each farm's last greeting
-        self.not_upgraded: set[str] = set()  # by their last greetings
         # Connected farms that the round's roster lacks, each with its card, relay and keeper's nonce.
         self.newcomers: dict[str, tuple[SignedMaskKey, str, bytes]] = {}
         self._grace_s = grace_s
@@ -24,10 +23,6 @@ class Participants:
         self._quiet_since_s = now  # when the last farm but one was heard
         self._last_heard = now, ""  # and the last, with its name
         self._extensions: Counter[str] = Counter()
-
-    def note_release(self, site_id: str, is_upgraded: bool) -> None:
-        """Note whether a farm that is about to join runs this release."""
-        (self.not_upgraded.discard if is_upgraded else self.not_upgraded.add)(site_id)
 
     def joined(self, now: float, card: SignedMaskKey, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected."""
@@ -70,10 +65,9 @@ class Participants:
     def in_touch(self, now: float) -> set[str]:
         """The farms that are connected, or have only just left, since most come straight back.
 
-        One that missed a check counts again once it is heard, or at once if it is too old to answer any.
+        One that missed a check counts again once it is heard.
         """
-        awaited = {site_id for site_id, until_s in self._awaited.items() if until_s > now}
-        return awaited | (self.not_upgraded & self.present.keys())
+        return {site_id for site_id, until_s in self._awaited.items() if until_s > now}
 
     def wait_until(self, missing: Iterable[str]) -> float:
         """When to stop waiting for these farms, if nothing more is heard."""

@@ -422,14 +422,9 @@ class RoundMachine:
         self._send(site_ids, NewRoundInputs(outlook, begun))
 
     def _send_fallback_order(self, site_ids: list[str]) -> None:
-        """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback.
-
-        A farm of 0.5.0 always gets one: no sum has it, and it can't tell that a cap was left unchecked.
-        """
+        """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback."""
         if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
             self._send(site_ids, FallBack(round))
-        elif earlier := [each for each in site_ids if each in self.participants.not_upgraded]:
-            self._send(earlier, FallBack(self._publisher.round))
 
     # Waiting.
 

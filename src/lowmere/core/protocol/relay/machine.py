@@ -2,14 +2,11 @@
 
 from msgspec.structs import replace
 
-from lowmere.core.protocol.live_sum.polled.messages import PolledToRelay
-from lowmere.core.protocol.live_sum.polled.relay import PolledRelay
 from lowmere.core.protocol.messages import Check, MaskedShare, Reason
 from lowmere.core.protocol.relay.messages import (
     AddShares,
     Asking,
     FromRelay,
-    Held,
     HeldShares,
     HoldShares,
     PartialSum,
@@ -27,17 +24,14 @@ class RelayMachine:
 
     def __init__(self, asked: AskedTick | None = None) -> None:
         """`asked` is the feeder's, and outlives its owners. With none, the relay reserves no ticks."""
-        self._asked, self._polled = asked, PolledRelay()
+        self._asked = asked
         self._check: tuple[Check, MaskedSum] | None = None
         self._shares: list[tuple[str, MaskedShare, Reason | None]] = []
         self._answers: list[FromRelay] = []
 
-    def from_farm(self, site_id: str, message: Held) -> None:
-        """Take a farm's message."""
-        if isinstance(message, MaskedShare):
-            self._shares.append((site_id, *self._hold(site_id, message)))
-        else:
-            self._polled.from_farm(site_id, message)
+    def from_farm(self, site_id: str, share: MaskedShare) -> None:
+        """Take a farm's answer to a check."""
+        self._shares.append((site_id, *self._hold(site_id, share)))
 
     def from_owner(self, message: ToRelay) -> None:
         """Take the owner's message. One that is repeated or overtaken changes nothing."""
@@ -49,13 +43,11 @@ class RelayMachine:
                 self._check = check, MaskedSum(sum_context(feeder_id, check), keepers)
             case AddShares() if self._check and (message.round, message.attempt) == self._attempt():
                 self._answers.append(_added(self._check[1], message))
-            case _ if isinstance(message, PolledToRelay):
-                self._polled.from_owner(message)
 
     def outbox(self) -> list[FromRelay]:
-        """What to send the owner. What farms have said since the last call is in one batch of each kind."""
+        """What to send the owner. What farms have said since the last call is in one batch."""
         held = [HeldShares(self._shares)] if self._shares else []
-        sends: list[FromRelay] = [*held, *self._polled.outbox(), *self._answers]
+        sends: list[FromRelay] = [*held, *self._answers]
         self._shares, self._answers = [], []
         return sends
 

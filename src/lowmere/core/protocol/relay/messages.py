@@ -15,11 +15,8 @@ from typing import Annotated
 from msgspec import Meta
 
 from lowmere.core.protocol.codec import Message
-from lowmere.core.protocol.live_sum.polled.messages import PolledFromRelay, PolledToRelay, Report, Stock
 from lowmere.core.protocol.messages import Check, MaskedShare, Reason
 from lowmere.core.secagg.live.shares import Tick
-
-Held = MaskedShare | Stock | Report  # the messages of farms that a relay does not simply pass on
 
 
 class HoldShares(Message, frozen=True):
@@ -79,8 +76,7 @@ class Reserved(Message, frozen=True):
 
 RoundToRelay = HoldShares | AddShares
 TickToRelay = Resume | Asking
-ToRelay = RoundToRelay | TickToRelay | PolledToRelay
+ToRelay = RoundToRelay | TickToRelay
 RoundFromRelay = HeldShares | PartialSum
 TickFromRelay = LastAsked | Reserved
-LiveFromRelay = TickFromRelay | PolledFromRelay
-FromRelay = RoundFromRelay | LiveFromRelay
+FromRelay = RoundFromRelay | TickFromRelay

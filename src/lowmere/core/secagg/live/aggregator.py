@@ -41,7 +41,6 @@ class Offer(NamedTuple):
     range: Range
     pads: SharedPads
     section: int = 0
-    relay: str = ""  # that holds the masked words instead, in a polled epoch
 
 
 class Batch:
@@ -51,26 +50,16 @@ class Batch:
         self.first, self.challenge = first, challenge
         self.passed = np.zeros(len(offers), bool)
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
-        self.offers, self._digest = offers, terms.digest()
         self._sketches: dict[str, Words] = {}  # by keeper, as stock x word
         self._passed_on: dict[str, bytes] = {}
-        self._own, self._has_own = np.zeros((len(offers), OWN_WORDS), WORD), self.passed.copy()
-
-    def sketch_own(self) -> None:
-        """Sketch the replicas' shares, and drop them."""
-        at, sketches = Challenge(SHAPE, self.challenge), []
-        for card, range, pads, *_ in self.offers:
-            sketches.append(
-                at.own_sketch(pads.masked, binding(self._digest, card.site_id, range) + pads.seals)
-            )
-        self.offers = [offer._replace(pads=replace(offer.pads, masked=b"")) for offer in self.offers]
-        self.add_own("", b"".join(sketches))
-
-    def add_own(self, relay: str, sketches: bytes) -> None:
-        """Take the sketches of the stocks that this relay holds."""
-        rows = [row for row, offer in enumerate(self.offers) if offer.relay == relay]
-        self._own[rows], self._has_own[rows] = np.frombuffer(sketches, WORD).reshape(-1, OWN_WORDS), True
-        self._judge()
+        # Of the replicas' shares, only a sketch is kept.
+        at, digest = Challenge(SHAPE, challenge), terms.digest()
+        own = (
+            at.own_sketch(pads.masked, binding(digest, card.site_id, range) + pads.seals)
+            for card, range, pads, _ in offers
+        )
+        self._own = np.frombuffer(b"".join(own), WORD).reshape(-1, OWN_WORDS)
+        self.offers = [offer._replace(pads=replace(offer.pads, masked=b"")) for offer in offers]
 
     def claims(self, keeper: str) -> tuple[Claim, ...]:
         """The stocks, as this keeper is told of them."""
@@ -84,7 +73,7 @@ class Batch:
                 pads.seeds[seed : seed + SEED_BYTES],
                 section,
             )
-            for card, range, pads, section, _ in self.offers
+            for card, range, pads, section in self.offers
         )
 
     def has_heard(self, keeper: str) -> bool:
@@ -118,7 +107,7 @@ class Batch:
         return next(group for group in self._groups if keeper in group)
 
     def _judge(self) -> None:
-        opened, is_agreed = np.zeros((len(self.offers), SKETCH_WORDS), np.int64), self._has_own & ~self.passed
+        opened, is_agreed = np.zeros((len(self.offers), SKETCH_WORDS), np.int64), ~self.passed
         for group in self._groups:
             voted = np.full(opened.shape, UNREADABLE, np.int64)
             told = [self._sketches[keeper] for keeper in group if self.has_heard(keeper)]

@@ -6,7 +6,6 @@ from msgspec import Struct
 
 RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
 NO_TIMER = "timer"  # the flag of a sound farm whose inverter would not go to a later cap by itself
-TOO_OLD = " (too old)"  # after the version of a farm that no round's check can include. No farm can send it.
 
 
 class RoundProgress(Struct, frozen=True):
@@ -25,8 +24,3 @@ class ReportCounts(Struct, frozen=True):
     faulty: int = 0  # with any fault
     faults: dict[str, int] = {}
     software: dict[str, int] = {}  # Farms that have never reported are left out.
-
-    @property
-    def too_old(self) -> int:
-        """Farms that must be upgraded before they can take part."""
-        return sum(farms for software, farms in self.software.items() if software.endswith(TOO_OLD))

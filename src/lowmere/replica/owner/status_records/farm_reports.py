@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import encode
 from lowmere.replica.owner.feeder_owner import Owner
-from lowmere.replica.owner.status_records.counts import NO_TIMER, TOO_OLD, ReportCounts
+from lowmere.replica.owner.status_records.counts import NO_TIMER, ReportCounts
 from lowmere.store.client import Client, Put, RevisionIs, read_record
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
@@ -95,13 +95,8 @@ class ReportRecorder:
         if not self.has_news:
             return
         new, owner.new_reports, self._revisions = owner.new_reports, {}, None
-        too_old = machine.participants.not_upgraded
         heard = {
-            site_id: Report(
-                each.software + TOO_OLD * (site_id in too_old),
-                tuple(sorted(set(each.faults))),
-                each.response_s,
-            )
+            site_id: Report(each.software, tuple(sorted(set(each.faults))), each.response_s)
             for site_id, each in new.items()
         }
         self._reports = {

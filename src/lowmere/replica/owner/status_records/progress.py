@@ -115,8 +115,7 @@ class ProgressRecorder:
         is_upheld = state[-1]
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
-        held = dict.fromkeys(machine.participants.not_upgraded, 0)  # No outcome ends their fallback.
-        missing = self._missing(machine, self._inherited | self._owner.acknowledged | held)
+        missing = self._missing(machine, self._inherited | self._owner.acknowledged)
         acknowledged = Counter(missing.behind.values())
         acknowledged[missing.round] += len(machine.config.site_ids) - len(missing.behind)
         round = _round_progress(machine) if machine.logs else None
