@@ -22,8 +22,7 @@ def coop_with_copies(folder: Path, replicas: int):
         (folder / "elsewhere").mkdir()
         for number, config in enumerate(coop.configs):
             config.write_text(f'outside_copy = "{folder}/elsewhere/{number}"\n{config.read_text()}')
-        if replicas == 1:
-            (folder / "elsewhere/0").touch()
+            (folder / f"elsewhere/{number}").touch()
         coop.start_all()
         coop.await_quorum()
         yield coop
@@ -80,6 +79,11 @@ def test_a_change_is_not_confirmed_without_its_copy_and_no_other_file_is_overwri
         (tmp_path / "elsewhere").rename(tmp_path / "unmounted")
         done = coop.run("caps", "add", "feeder", 500)
         assert (done.returncode, "outside_copy" in done.stderr, caps_kw(coop)) == (3, True, [500])
+        for path, body in (
+            ("session", b""),
+            ("rosters?dry_run=true", b'{"groups": []}'),
+        ):  # These store nothing.
+            assert coop.request("POST", f"/api/v1/{path}", coop.token, body)[0] == 200
 
         (tmp_path / "unmounted/0").write_text("someone's notes")
         (tmp_path / "unmounted").rename(tmp_path / "elsewhere")
@@ -234,7 +238,7 @@ def test_most_copies_hold_a_change_once_it_is_confirmed_and_one_that_fails_is_to
     with coop_with_copies(tmp_path, 3) as coop:
         files = [tmp_path / f"elsewhere/{number}" for number in range(3)]
         coop.ask("replicas", "list", "--wait", 120)
-        eventually(lambda: all(each.exists() for each in files))
+        eventually(lambda: all(each.stat().st_size for each in files))
         for name in b"first", b"second", b"third":
             assert coop.request("POST", "/api/v1/operators", coop.token, b'{"name": "%s-1"}' % name)[0] == 200
             assert sum(name + b"-1" in each.read_bytes() for each in files) >= 2
@@ -242,6 +246,16 @@ def test_most_copies_hold_a_change_once_it_is_confirmed_and_one_that_fails_is_to
         eventually(lambda: "outside_copy_failing" in coop.run("status").stdout)
         (tmp_path / "unmounted").rename(tmp_path / "elsewhere")
         eventually(lambda: "outside_copy_failing" not in coop.run("status").stdout)
+
+
+def test_one_lost_share_of_three_fails_no_command(tmp_path):
+    with coop_with_copies(tmp_path, 3) as coop:
+        coop.ask("replicas", "list", "--wait", 120)
+        eventually(lambda: (tmp_path / "elsewhere/0").stat().st_size)
+        (tmp_path / "elsewhere/0").unlink()
+        assert coop.request("POST", "/api/v1/operators", coop.token, b'{"name": "anna-1"}')[0] == 200
+        assert any(b"anna-1" in (tmp_path / f"elsewhere/{number}").read_bytes() for number in (1, 2))
+        eventually(lambda: "outside_copy_failing" in coop.run("status").stdout)
 
 
 def test_a_survivor_serves_nobody_after_a_recovery_until_the_copies_are_compared(tmp_path):

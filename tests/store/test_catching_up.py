@@ -62,8 +62,8 @@ def configs_from_init(folder: Path, count: int = 1, host: str = "127.0.0.1") -> 
 
 def with_copies(folder: Path, count: int = 1, host: str = "127.0.0.1") -> list[ReplicaConfig]:
     configs = configs_from_init(folder, count, host)
-    if count == 1:
-        (folder / "a").touch()
+    for each in configs:
+        (folder / each.member.name).touch()
     return [replace(each, outside_copy=str(folder / each.member.name)) for each in configs]
 
 
@@ -177,7 +177,7 @@ async def test_the_operators_choice_of_an_earlier_backup_stands(tmp_path):
 
 async def test_a_store_that_was_founded_for_a_restore_does_not_wait_for_a_copy_out_of_reach(tmp_path):
     config = replace(with_copies(tmp_path, 3)[0], outside_copy=str(tmp_path / "unmounted/a"))
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(OSError, match="Mount its storage"):
         await catch_up(config, Etcd(), CLOCK, recovery_epoch=0)
     await catch_up(config, empty := Etcd(), CLOCK, recovery_epoch=7)
     assert not empty.items
@@ -257,6 +257,14 @@ async def test_a_farms_new_keys_are_let_in_only_once_a_copy_holds_them():
     assert await admitting
 
 
+async def test_a_farms_new_keys_are_not_let_in_while_a_lone_replicas_copy_fails():
+    latest = Folder(given_up := Folder())
+    store = Scene(given_up.claim)
+    store.put(layout.COPIES + "a", encode(CopyNote(time.time(), failure="it is gone")))
+    with pytest.raises(StoreUnavailable, match="outside copy"):
+        await store.admits(latest.claim)
+
+
 async def test_a_replica_with_no_copy_waits_for_those_that_are_comparing(tmp_path, monkeypatch):
     doubts, answers = {"b": "It is comparing."}, []
 
@@ -273,9 +281,10 @@ async def test_a_replica_with_no_copy_waits_for_those_that_are_comparing(tmp_pat
         assert [*answers, (await scene.ask("GET operators"))[0]] == [503, 200]
 
 
+@pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize("host", ["a.example", "127.0.0.1"])
-async def test_a_lone_machines_first_image_takes_a_bare_mount_point_for_no_new_place(tmp_path, host):
-    (config,), store = with_copies(tmp_path, host=host), (await founded()).client
+async def test_a_new_machine_takes_a_bare_mount_point_for_no_new_place(tmp_path, host, count):
+    config, store = with_copies(tmp_path, count, host)[0], (await founded()).client
     (tmp_path / "a").unlink()
     with pytest.raises(OSError, match="Mount its storage"):
         await catch_up(config, Etcd(), CLOCK, 0)
@@ -284,7 +293,7 @@ async def test_a_lone_machines_first_image_takes_a_bare_mount_point_for_no_new_p
     (tmp_path / "a").touch()
     await catch_up(config, Etcd(), CLOCK, 0)
     await OutsideCopy(config, store, CLOCK).catch_up()
-    assert [each.name for each in tmp_path.glob("a*")] == ["a"]
+    assert [each.name for each in sorted(tmp_path.glob("a*"))] == ["a", "a.history"]
 
 
 async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_path):
@@ -298,7 +307,7 @@ async def test_an_image_from_before_the_cluster_grew_does_not_go_on_alone(tmp_pa
         await catch_up(config, image, CLOCK, 0)
 
 
-@pytest.mark.parametrize(("count", "is_whole_machine"), [(1, False), (1, True), (3, False)])
+@pytest.mark.parametrize(("count", "is_whole_machine"), [(1, False), (1, True), (3, False), (3, True)])
 async def test_a_first_image_waits_while_its_share_is_not_mounted(
     tmp_path, monkeypatch, count, is_whole_machine
 ):
@@ -474,10 +483,12 @@ async def test_a_disk_that_was_given_up_catches_up_though_it_once_had_a_restore(
 
 async def test_a_share_that_hangs_in_mid_read_is_given_up_among_three(tmp_path, monkeypatch):
     monkeypatch.setattr(start_gate, "STORAGE_S", 0.2)
+    config = with_copies(tmp_path, 3)[0]
+    (tmp_path / "a").unlink()
     os.mkfifo(tmp_path / "a")
     with (tmp_path / "a").open("r+b", buffering=0) as share, pytest.raises(TimeoutError, match="storage"):
         share.write(b"l")
-        await asyncio.wait_for(catch_up(with_copies(tmp_path, 3)[0], Etcd(), CLOCK, 0), 20)
+        await asyncio.wait_for(catch_up(config, Etcd(), CLOCK, 0), 20)
 
 
 async def test_a_restored_head_has_its_votes_and_not_the_old_disks_digest(tmp_path, head):

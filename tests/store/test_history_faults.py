@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.records import Head
-from lowmere.errors import UserError
+from lowmere.errors import Unavailable, UserError
 from lowmere.replica import history
 from lowmere.replica.api.confirmation import _last_stored_round
 from lowmere.replica.monitoring.last_decisions import LastDecisions
@@ -147,3 +147,37 @@ async def test_damage_that_leaves_no_trace_on_a_copy_is_found_and_mended(tmp_pat
         await outside.scrub(turn)
         await outside.catch_up()
     assert not lacking_in_copy(tmp_path / "a")
+
+
+@pytest.mark.parametrize("loss", ["the share", "the folder"])
+async def test_a_copy_counts_as_written_only_with_its_history_beside_it(tmp_path, coop, loss):
+    await coop.sweep("ab")
+    await (outside := OutsideCopy(config := coop.configs[2], coop.store, CLOCK)).catch_up()
+    shutil.rmtree(folder := tmp_path / "c.history", ignore_errors=True)
+    if loss == "the share":
+        Path(config.member.data_dir, "outside-copy").unlink()
+        (tmp_path / "c").write_bytes(b"")
+    folder.write_text("in its way")
+    with pytest.raises(Unavailable, match="outside_copy"):
+        await outside.catch_up()
+    folder.unlink()
+    await outside.catch_up()
+    assert not lacking_in_copy(tmp_path / "c")
+
+
+async def test_history_that_nobody_has_fails_no_copy(tmp_path, coop):
+    await coop.sweep()
+    lost = segments_in(sorted(coop.store.items))[0]
+    for each in coop.histories:
+        each.disk.file(lost.kind, lost.digest).unlink(missing_ok=True)
+    for folder in tmp_path.glob("?.history"):
+        shutil.rmtree(folder)
+    await OutsideCopy(coop.configs[0], coop.store, CLOCK).catch_up()
+    assert lacking_in_copy(tmp_path / "a") == {lost}
+
+
+async def test_a_damaged_file_beside_a_copy_counts_as_lacking(tmp_path, coop):
+    await coop.sweep()
+    await OutsideCopy(coop.configs[0], coop.store, CLOCK).catch_up()
+    (file := next(tmp_path.glob("a.history/*/*/*"))).write_bytes(b"junk")
+    assert [each.digest for each in lacking_in_copy(tmp_path / "a")] == [file.name]

@@ -1,12 +1,18 @@
 """What is confirmed, sent and shown while the outside copies lag. Only the store is a model."""
 
+import asyncio
+import os
+import threading
 import time
 from functools import partial
 
+import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY
+from lowmere.errors import Unavailable
+from lowmere.replica import outside_copy
 from lowmere.replica.monitoring.last_decisions import LastDecisions
 from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
 from lowmere.replica.signer import signing
@@ -15,6 +21,7 @@ from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Put, under
 from lowmere.store.copy_notes import CopyNote
 from tests.coordinator import test_monitor
+from tests.deployment.coop import in_background
 from tests.protocol.test_signer import A
 from tests.store import test_copied_versions
 from tests.store.test_catching_up import configs_from_init, with_copies
@@ -73,3 +80,39 @@ async def test_status_shows_no_refusal_that_no_copy_holds(monkeypatch, store):
     await store.new_signers("a")[0]._look()
     shown = await LastDecisions(A.cluster_key).read(store, "feeder", 1, 0)
     assert not shown or shown.refusals == 0
+
+
+@pytest.mark.parametrize("other", ["named", "a spare", "lost too", "stopped"])
+async def test_a_replica_whose_share_is_lost_confirms_only_what_another_named_copy_holds(
+    tmp_path, monkeypatch, store, other
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    ours, theirs, _ = with_copies(tmp_path, 3)
+    theirs = with_a_witness(replace(theirs, outside_copy=None)) if other == "a spare" else theirs
+    await (their_copy := OutsideCopy(theirs, store, store.clock)).catch_up()
+    for name in "ab" if other == "lost too" else "a":
+        (tmp_path / name).unlink()
+    async with in_background(asyncio.sleep(0) if other == "stopped" else their_copy.follow()):
+        await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
+        if other == "named":
+            await OutsideCopy(ours, store, store.clock).before_confirming()
+            assert read_copy(theirs).values[layout.tariff(0)] == b"prices"
+        else:
+            with pytest.raises(Unavailable, match="Mount its storage"):
+                await OutsideCopy(ours, store, store.clock).before_confirming()
+
+
+@pytest.mark.real_time
+async def test_a_replica_whose_share_hangs_confirms_what_another_named_copy_holds(
+    tmp_path, monkeypatch, store
+):
+    monkeypatch.setattr(outside_copy, "SLOW_S", 0.01)
+    ours, theirs, _ = with_copies(tmp_path, 3)
+    await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
+    await OutsideCopy(theirs, store, store.clock).catch_up()
+    is_back = threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda _: is_back.wait())
+    try:
+        await OutsideCopy(ours, store, store.clock).before_confirming()
+    finally:
+        is_back.set()

@@ -82,8 +82,8 @@ def with_later_copy(config: ReplicaConfig) -> ReplicaConfig | None:
 def read_copy(config: ReplicaConfig) -> Backup | None:
     """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
 
-    A bare mount point is a folder too. The disk's mark tells that from a new place, unless the disk is older
-    than the first copy. So where nothing else vouches for the disk, the file must exist, and may be empty.
+    A bare mount point is a folder too, and a new machine has no mark that a copy was ever written there.
+    So a named copy must exist. An empty file is the operator's word that the storage is mounted.
     """
     path, mark = Path(str(config.outside_copy)), MemberDisk(config.member).outside_copy_mark
     try:
@@ -107,14 +107,10 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
 
 
 def _must_exist(config: ReplicaConfig, path: Path) -> bool:
-    """Whether a missing file may be one that was written, although the disk has no mark of it.
-
-    An image of the whole machine can be older than both marks, and a lone replica has no other witness.
-    """
-    if is_spare(config):
-        return False
-    is_lone_and_named = len(current_peers(config.member)) == 1 and path != _default_copy(config.member)
-    return is_lone_and_named or _is_marked(_second_mark(config.member), path)
+    """Whether a missing file may be one that was written, although the disk has no mark of it."""
+    if path != _default_copy(config.member):
+        return True
+    return not is_spare(config) and _is_marked(_second_mark(config.member), path)
 
 
 def _default_copy(member: MemberConfig) -> Path:

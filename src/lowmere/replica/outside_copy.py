@@ -1,12 +1,13 @@
 """A backup that a replica keeps up to date on other storage, so that a change outlives every replica's disk.
 
-The replica confirms a change only once the copy holds it. That makes the copy a witness too: a store that
-lacks something in it has been rolled back, which a quorum of old disks has no other way to tell.
-See start_gate.py.
+The replica confirms a change only once the copy holds it, or if that fails, another replica's named copy.
+That makes the copies witnesses too: a store that lacks something in one has been rolled back, which a quorum
+of old disks has no other way to tell. See start_gate.py.
 
 Each batch of changes is appended to the file. It is written whole only when the store may have become another
 one, or the file has; it is then first compared with the store. Either way, the file gives up old history only
-once the segment that holds it is beside it.
+once the segment that holds it is beside it, and counts as written only once every segment that it names, and
+that can be had, is there.
 """
 
 import asyncio
@@ -27,19 +28,20 @@ from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.archiver import cut_from
 from lowmere.store.backup import Appended, Backup, check_values
-from lowmere.store.client import Client, Put, StoreUnavailable
-from lowmere.store.copy_notes import FRESH_S, CopyNote, until_copied
+from lowmere.store.client import Client, Delete, Put, StoreUnavailable
+from lowmere.store.copy_notes import FRESH_S, CopyNote, is_in_a_named_copy, until_copied
 from lowmere.store.divergence import keep_if_it_has_more, may_lose
 from lowmere.store.follower import Batch, StoreFollower
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
 from lowmere.store.recovery_marker import RecoveryMarker
-from lowmere.store.segments import SegmentFolder, Source, any_of, segments_in
+from lowmere.store.segments import Segment, SegmentFolder, Source, any_of, segments_in
 
 log = logging.getLogger(__name__)
 
 FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
 WRITE_S = 20.0  # less than a command waits for its answer
+SLOW_S = 2.0  # after which a change that waits for this copy looks for another that holds it
 RETRY_S = 0.25
 SCRUB_S = 3600.0  # between readings of the file, to find silent damage
 SCRUBS_OF_HISTORY = 168  # Each reads a part of the old history, and so many read it all.
@@ -52,6 +54,7 @@ class OutsideCopy:
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
+        self._history = SegmentFolder.beside(self._path)
         self._writing = asyncio.Lock()
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
         self._store: StoreFollower | None = None
@@ -64,8 +67,20 @@ class OutsideCopy:
     async def before_confirming(self) -> None:
         """Waits until a change that was just stored is copied. Raises Unavailable, unless ours is a spare."""
         if not is_spare(self._config):
-            await self.catch_up()
+            await self._until_in_a_named_copy()
         await until_copied(self._client)
+
+    async def _until_in_a_named_copy(self) -> None:
+        """Ours, unless it fails or hangs. One lost share must not fail commands while the others work."""
+        (own := asyncio.create_task(self.catch_up())).add_done_callback(_take_error)
+        try:
+            await asyncio.wait([own], timeout=SLOW_S)
+            if own.done() and not own.exception():
+                return
+            if not await is_in_a_named_copy(self._client, self._config.member.name):
+                await own
+        finally:
+            own.cancel()
 
     async def catch_up(self) -> None:
         """Returns once the file holds every change that was stored before the call. Raises Unavailable."""
@@ -75,7 +90,7 @@ class OutsideCopy:
                 while True:
                     if not self._next_write:
                         self._next_write = asyncio.create_task(self._write_if_behind())
-                        self._next_write.add_done_callback(lambda done: done.cancelled() or done.exception())
+                        self._next_write.add_done_callback(_take_error)
                     try:
                         # A write that is given up on keeps the lock, or it could later replace a newer file.
                         return await asyncio.shield(self._next_write)
@@ -117,7 +132,9 @@ class OutsideCopy:
 
     async def _note(self, note: CopyNote) -> None:
         self._noted = CopyNote(0.0)  # If this fails it is noted again, since an outcome may be waiting.
-        await self._notes.txn((), [Put(layout.COPIES + self._config.member.name, encode(note))])
+        name = self._config.member.name
+        spare = Put(layout.SPARES + name, b"") if is_spare(self._config) else Delete(layout.SPARES + name)
+        await self._notes.txn((), [Put(layout.COPIES + name, encode(note)), spare])
         self._noted = note
 
     async def _write_if_behind(self) -> None:
@@ -130,12 +147,15 @@ class OutsideCopy:
             written, self._log = self._log, None
             if layout.SETTINGS not in store.values or _is_restoring(store.gap):
                 return
-            fetched = any_of([cut_from(batch.replaced), History(self._config).source()])
-            source = SegmentFolder.beside(self._path).filled_from(fetched)
+            fetched = any_of([cut_from(batch.replaced), (history := History(self._config)).source()])
+            source = self._history.filled_from(fetched)
             if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch, source):
                 self._log = written
             else:
-                self._log = await asyncio.to_thread(self._replace, self._backup_of(store), source)
+                new = await asyncio.to_thread(self._replace, backup := self._backup_of(store), source)
+                had = any_of([history.disk.read, _until_it_lacks_one(fetched)])
+                await asyncio.to_thread(lambda: self._history.fill(segments_in(backup.values), had))
+                self._log = new
             noted = self._noted
             is_stale = noted.failure or abs(time.time() - noted.time_s) > FRESH_S / 2
             if is_stale or self._log is not written or noted.revision < store.awaited_revision:
@@ -148,7 +168,7 @@ class OutsideCopy:
     def _append(self, written: RecordLog, batch: Batch, source: Source) -> bool:
         """Returns False if the file must be compared with the store first."""
         check_values(batch.changes)
-        if may_lose(batch) or not written.is_intact():
+        if may_lose(batch) or not (written.is_intact() and self._history.path.is_dir()):
             return False
         if not all(map(source, segments_in(key for key, new in batch.changes.items() if new is not None))):
             return False
@@ -189,7 +209,7 @@ class OutsideCopy:
                     self._has_news.set()
         segments = segments_in(store.values)
         due = [each for each in segments if (int(each.digest, 16) - turn) % SCRUBS_OF_HISTORY == 0]
-        mended = SegmentFolder.beside(self._path).filled_from(History(self._config).source())
+        mended = self._history.filled_from(History(self._config).source())
         await asyncio.to_thread(lambda: [bool(mended(each)) for each in due])
 
     async def _keep_scrubbed(self) -> None:
@@ -227,6 +247,28 @@ class OutsideCopy:
                 self._log, self._outdated_bytes = draft, self._outdated_bytes - outdated_bytes
                 return
         await asyncio.to_thread(draft.discard)
+
+
+def _take_error(task: asyncio.Task[None]) -> None:
+    """Keeps asyncio from logging the error of a task that nobody waits for any more."""
+    if not task.cancelled():
+        task.exception()
+
+
+def _until_it_lacks_one(source: Source) -> Source:
+    """The source, which is asked nothing more once it has lacked a segment.
+
+    Changes wait meanwhile, and each such request waits for any replica that hangs. `History` keeps asking.
+    """
+    has_all = True
+
+    def read(segment: Segment) -> bytes | None:
+        nonlocal has_all
+        data = source(segment) if has_all else None
+        has_all = bool(data)
+        return data
+
+    return read
 
 
 def _is_restoring(gap: bytes) -> bool:

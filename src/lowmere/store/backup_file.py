@@ -34,7 +34,7 @@ class OpenBackup(NamedTuple):
     backup: Backup
     source: Source
     size: int  # of the parts that `parts_of` gives, near enough
-    lacking: frozenset[Segment]  # those that it names, and does not have
+    lacking: frozenset[Segment]  # those that it names, and has no sound file of
 
 
 def is_backup(start: bytes) -> bool:
@@ -73,9 +73,8 @@ def read_backup(opened: BinaryIO, beside: SegmentFolder | None = None) -> OpenBa
         opened.seek(0)
         taken, size = unpack(data := read_checked(opened)), len(data)
         named = segments_in(taken.values)
-        files = {each: beside.file(each.kind, each.digest) for each in named} if beside else {}
-        sizes = {each: file.stat().st_size for each, file in files.items() if file.exists()}
-        source = beside.read if beside else lambda _: None
+        source: Source = beside.read if beside else lambda _: None
+        sizes = {each: len(found) for each in named if (found := source(each))}
         return OpenBackup(taken, source, size + sum(sizes.values()), frozenset(named) - sizes.keys())
     taken, places = unpack(_next_part(opened, 2**40)), {}
     for segment in (named := segments_in(sorted(taken.values))):

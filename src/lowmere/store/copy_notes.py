@@ -53,6 +53,36 @@ async def until_copied(client: Client) -> None:
                 await _until(client, is_copied)
 
 
+async def require_in_a_lone_copy(client: Client) -> None:
+    """Raises StoreUnavailable if there is only one copy, and it lacks a change. Nothing else has it then."""
+    notices, stored = await client.read(Get(layout.NOTICE), under(layout.COPIES))
+    if len(notes := fresh_notes(stored)) == 1:
+        (note,), revision = notes.values(), revision_of(notices)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0 if note.failure else CHANGE_S):
+                await _until(client, lambda notes: any(each.revision >= revision for each in notes.values()))
+                return
+        raise StoreUnavailable("the outside copy does not hold the last change")
+
+
+async def is_in_a_named_copy(client: Client, own_name: str) -> bool:
+    """Whether another replica's named copy holds every change so far. It waits a few seconds for that."""
+
+    def working(notes: dict[str, CopyNote]) -> list[CopyNote]:
+        return [note for name, note in notes.items() if name not in left_out and not note.failure]
+
+    def is_held(notes: dict[str, CopyNote]) -> bool:
+        return any(each.revision >= revision for each in working(notes))
+
+    with contextlib.suppress(StoreUnavailable, TimeoutError):
+        async with asyncio.timeout(CHANGE_S):
+            notices, spares = await client.read(Get(layout.NOTICE), under(layout.SPARES))
+            revision = revision_of(notices)
+            left_out = {own_name, *(each.key.removeprefix(layout.SPARES) for each in spares)}
+            return is_held(await _until(client, lambda notes: is_held(notes) or not working(notes)))
+    return False
+
+
 async def until_held(client: Client, revision: int, signers: Collection[str], own_name: str) -> None:
     """Waits until the revision is in as many copies as a majority's `signers` can write. Others may be dead.
 
@@ -107,16 +137,16 @@ def watching_notes(client: Client) -> Iterator[_NoteWatch]:
             _watches.pop(client).task.cancel()
 
 
-async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> None:
-    """Reads the notes at once, and again whenever the watch says that they are enough, until they are."""
+async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> dict[str, CopyNote]:
+    """The notes, once they are enough. They are read at once, and again whenever the watch says so."""
     with watching_notes(client) as watch, contextlib.ExitStack() as stack:
         watch.waiters[has_news := asyncio.Event()] = is_enough
         stack.callback(watch.waiters.pop, has_news)
         while True:
             has_news.clear()
             (notes,) = await client.read(under(layout.COPIES))
-            if is_enough(fresh_notes(notes)):
-                return
+            if is_enough(fresh := fresh_notes(notes)):
+                return fresh
             watch.take(notes)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_S):

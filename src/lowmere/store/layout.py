@@ -38,6 +38,7 @@ notes/moved           empty; written with every change of owner, so that the own
 notes/pages/R         the address of each replica's page; likewise
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
+notes/spares/R        empty; that copy is only a spare, on the replica's own machine; likewise
 notes/held/KEY/R      that a replica has saved a segment whose keys are still in the store; likewise
 notes/lacking/R       how many segments a replica's disk lacks; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
@@ -95,6 +96,7 @@ OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
 MOVED = NOTES + "moved"
 COPIES = NOTES + "copies/"
+SPARES = NOTES + "spares/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
 HELD = NOTES + "held"  # then the segment's own key
 LACKING = NOTES + "lacking/"

@@ -207,6 +207,14 @@ class SegmentFolder:
 
         return read
 
+    def fill(self, segments: Iterable[Segment], source: Source) -> None:
+        """Makes the folder, and saves each of these segments that has no file yet, if `source` has it."""
+        _make_folder(self.path)
+        present = self.digests()
+        for segment in segments:
+            if segment.digest not in present and (data := source(segment)):
+                self.write(segment, data)
+
     def digests(self) -> set[str]:
         """Of the segments that have a file."""
         return {name for _, _, names in os.walk(self.path) for name in names} - {_FILLED}
@@ -231,8 +239,8 @@ class SegmentFolder:
 
 
 def _make_folder(folder: Path) -> None:
-    with contextlib.suppress(FileExistsError):
-        folder.mkdir(mode=0o700)
+    if not folder.is_dir():
+        folder.mkdir(mode=0o700, exist_ok=True)
         sync_folder(folder.parent)
 
 

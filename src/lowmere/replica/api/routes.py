@@ -229,15 +229,22 @@ class Route:
         _, *parameters = inspect.signature(handler).parameters.values()
         self.parameters = [each for each in parameters if each.name != "body"]
 
+    def only_looks(self, request: web.Request) -> bool:
+        """Whether the request stores and confirms nothing: it reads, logs in, or is a dry run."""
+        if self.method == "GET" or self.role == "viewer":
+            return True
+        return "dry_run" in self.types and bool(self._argument("dry_run", request.query.get("dry_run", "0")))
+
+    def _argument(self, name: str, text: str) -> Any:
+        return _checked(name, partial(msgspec.convert, text, self.types[name], strict=False))
+
     async def answer(self, call: RequestContext) -> Any:
         """The handler's result for this request. Raises UserError if a parameter or the body is bad."""
         request, arguments = call.request, {}
         given = {**request.query, **request.match_info}
         for parameter in self.parameters:
             if (name := parameter.name) in given:
-                arguments[name] = _checked(
-                    name, partial(msgspec.convert, given[name], self.types[name], strict=False)
-                )
+                arguments[name] = self._argument(name, given[name])
             elif parameter.default is parameter.empty:
                 raise UserError(f"`{name}` is missing")
         if "body" in self.types:

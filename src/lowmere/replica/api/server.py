@@ -214,7 +214,7 @@ class Api:
             raise
         if route.method == "GET":
             await self._who(route, request, store)
-        elif self._copy and route.role != "meter":
+        elif self._copy and route.role != "meter" and not route.only_looks(request):
             await self._copy.before_confirming()
         return answer
 

@@ -20,7 +20,7 @@ from lowmere.replica.link.peer import Peer
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, read_record
-from lowmere.store.copy_notes import until_copied
+from lowmere.store.copy_notes import require_in_a_lone_copy, until_copied
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register
 from lowmere.store.feeder_log import persist
 from lowmere.store.layout import FeederKeys
@@ -93,6 +93,7 @@ class RosterSync:
         self._shares_kw: dict[str, float] = {}  # the highest that each farm knows to be its own
         self._loss: RecoveryMarker | None = None
         self._rotating: dict[Peer, Hello] = {}  # whose new keys wait to be stored
+        self._uncopied: set[str] = set()  # farms whose new keys may be in no outside copy yet
         self._storing_keys = asyncio.Lock()
         self._rotations: dict[str, list[float]] = {}  # by farm: the times of those in this round
 
@@ -151,6 +152,9 @@ class RosterSync:
                         await self._store_rotations()
             finally:
                 self._rotating.pop(connection, None)
+        if connection.site_id in self._uncopied:  # Its welcome confirms the rotation.
+            await require_in_a_lone_copy(self._client)
+            self._uncopied.discard(connection.site_id)
         if hello.key_changes and refusal(self.register, connection, hello.card):
             await self._revoke_if_forked(connection, hello)
 
@@ -214,10 +218,11 @@ class RosterSync:
                 f"farm {', '.join(sorted(rotated))}" if len(rotated) <= MAX_NAMED else f"{len(rotated)} farms"
             )
             writes = [register.put(rotated), *(each.put() for each in claims.values())]
+            self._uncopied.update(rotated)
             is_stored = await change(
                 self._client, who, AuditEvent("rotated keys"), register.unchanged(), writes
             )
-            await until_copied(self._client)  # A farm drops its old keys once it is welcomed.
+            await until_copied(self._client)
             await self.refresh()
             if not is_stored:
                 return
