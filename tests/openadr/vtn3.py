@@ -9,7 +9,11 @@ from aiohttp.test_utils import TestServer
 
 class Vtn3:
     def __init__(self, hides_targeted=False):
-        """With `hides_targeted`, an event that has targets is listed only to a request that names one."""
+        """With `hides_targeted`, an event that has targets is listed only to a request that names one.
+
+        It then shows only the targets that were named.
+        """
+        self.programme = web.HTTPNotFound
         self.events, self.requests, self.url = (
             {},
             [],
@@ -26,6 +30,8 @@ class Vtn3:
 
     async def _answer(self, request):
         self.requests.append((request.method, request.path, await request.read()))
+        if request.path.startswith("/programs/"):
+            return web.json_response(self.programme) if isinstance(self.programme, dict) else self.programme()
         if (request.method, request.path) != ("GET", "/events"):
             raise web.HTTPNotFound
         asked = set(request.query.getall("targets", ()))
@@ -37,5 +43,10 @@ class Vtn3:
             (e, e.get("targets") or ()) if isinstance(e, dict) else e for e in list(self.events.values())
         ]
         page = [each for each, targets in events if is_listed(targets)][int(request.query["skip"]) :]
+        if self._hides_targeted and asked:
+            page = [
+                e | {"targets": [t for t in e["targets"] if t in asked]} if isinstance(e, dict) else e
+                for e in page
+            ]
         texts = (json.dumps(e) if isinstance(e, dict) else e for e in page[: int(request.query["limit"])])
         return web.json_response(text=f"[{','.join(texts)}]")

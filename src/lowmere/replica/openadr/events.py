@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -17,7 +17,7 @@ from lowmere.replica.api.new_caps import LEAST_CAP_KW
 from lowmere.replica.config import OpenAdrConfig
 from lowmere.replica.openadr.targets import Network, Place
 
-MOST_LIMITS = 2000  # in one event
+MOST_LIMITS = 2000  # in one signal or type of payload, as the event states them
 DEADLINE_S = USUAL_POLL_S = 10.0
 
 # The most kW that may flow; a fraction of the usual cap; or a level from 0 to 3.
@@ -129,10 +129,14 @@ def reading_of(event: Event, network: Network, config: OpenAdrConfig, now_s: flo
     return Reading(series, bad_value or problem, not bad_value and (is_placed or is_lifted or not problem))
 
 
+def refuse_too_many(signals: Iterable[Sequence[Limit]]) -> None:
+    """Raises Unusable if any signal of an event has more than MOST_LIMITS."""
+    if any(len(each) > MOST_LIMITS for each in signals):
+        raise Unusable(f"it has more than {MOST_LIMITS} intervals")
+
+
 def _usable(limits: Sequence[Limit], config: OpenAdrConfig) -> list[Limit]:
     """Servers send a level as a summary of exact figures, so it counts only if they leave a gap in it."""
-    if len(limits) > MOST_LIMITS:
-        raise Unusable(f"it has more than {MOST_LIMITS} intervals")
     lasting = [each for each in limits if each.end_s > each.start_s]
     exact = [each for each in lasting if each.kind != "level"]
     imports = [each for each in exact if each.direction == "import" and not each.is_default]

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import chain
 from xml.etree.ElementTree import Element
 
-from lowmere.replica.openadr.events import Event, EventList, Kind, Limit, Request, Unusable
+from lowmere.replica.openadr.events import Event, EventList, Kind, Limit, Request, Unusable, refuse_too_many
 from lowmere.replica.openadr.times import end_after, has_ended, in_words, parse_time
 
 KINDS: dict[tuple[str, str], Kind] = {  # by a signal's name and type
@@ -60,7 +60,9 @@ def read_event(event: Element, now_s: float) -> Request:
     spans = [list(_spans(period, each)) for each in signals]
     if all(has_ended(end_s, now_s) for _, end_s in chain([active], *spans)):
         return Request()
-    limits = [limit for each in signals if _name(each) in KINDS for limit in _limits(period, each)]
+    by_signal = [list(_limits(period, each)) for each in signals if _name(each) in KINDS]
+    refuse_too_many(by_signal)
+    limits = list(chain(*by_signal))
     unread = _unknown_signals(signals) or _mismatch(active, spans)
     return Request(_resources(event), limits, "resourceID", "signalPayload", unread)
 

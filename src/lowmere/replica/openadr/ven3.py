@@ -3,19 +3,28 @@
 import asyncio
 import hashlib
 from base64 import b64encode
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import quote_plus
+from urllib.parse import quote, quote_plus
 
 import aiohttp
 import msgspec
 
 from lowmere.replica.config import OpenAdrConfig
-from lowmere.replica.openadr.events import DEADLINE_S, USUAL_POLL_S, Event, EventList, ServerFailure
-from lowmere.replica.openadr.events3 import end_of, read_event
+from lowmere.replica.openadr.events import (
+    DEADLINE_S,
+    USUAL_POLL_S,
+    Event,
+    EventList,
+    Request,
+    ServerFailure,
+    Unusable,
+)
+from lowmere.replica.openadr.events3 import end_of, lacks_units, read_event
 from lowmere.replica.openadr.times import has_ended
 from lowmere.runtime.clock import Clock, WallClock
 
@@ -26,6 +35,7 @@ QUERY_BYTES = 2000  # of targets in one request. Proxies refuse a request line o
 
 GRANT, LOGIN = "client_credentials", "`openadr.client_id` and its secret"
 ACTIVE = "active", "true"
+NO_DEFAULTS = b"{}"  # a programme that gives no units
 REFUSALS = (
     HTTPStatus.BAD_REQUEST,
     HTTPStatus.FORBIDDEN,
@@ -40,6 +50,10 @@ class _Refused(ServerFailure):
     """The server does not take this request, as one of version 3.0 may not take the parameters of 3.1."""
 
 
+class _NotFound(ServerFailure):
+    """The server has no such object, or hides it from this client."""
+
+
 class _Head(msgspec.Struct):
     id: Any
     targets: Any = None
@@ -52,6 +66,9 @@ class _Listed(NamedTuple):
     targets: int  # how many
     only_target: str
     end_s: float
+    lacks_units: bool
+    digest: bytes
+    text: bytes = b""  # It is not kept between polls.
 
 
 class Ven3:
@@ -89,15 +106,53 @@ class Ven3:
         targets = sorted({config.ven_name, *config.resources, *feeder_ids})
         try:
             found, doubt = await self._listed(targets, inner_ids)
+            programme = await self._programme() if any(each.lacks_units for each in found) else NO_DEFAULTS
         except (aiohttp.ClientError, OSError) as error:
             raise ServerFailure(str(error) or "it did not answer in time") from None
         self._known, self._seen = self._seen, {}
-        return EventList("", list({each.event_id: each for each in found}.values()), doubt)
+        parts = defaultdict[str, dict[bytes, _Listed]](dict)
+        for each in found:
+            parts[each.event_id][each.digest] = each
+        return EventList("", [self._joined(list(own.values()), programme) for own in parts.values()], doubt)
+
+    def _joined(self, parts: list[_Listed], programme: bytes | ServerFailure) -> Event:
+        """One event, from each way in which it was shown. Each has only the targets that were asked for."""
+        *others, last = parts
+        defaults = programme if last.lacks_units else NO_DEFAULTS
+
+        def read(now_s: float) -> Request:
+            if isinstance(defaults, ServerFailure):
+                raise Unusable(
+                    f"`units` are missing, and the server did not give its programme's: {defaults}"
+                )
+            return read_event(
+                last.text, self._config.ven_name, now_s, [each.text for each in others], defaults
+            )
+
+        if isinstance(defaults, ServerFailure):
+            return Event(last.event_id, read)
+        return Event(
+            last.event_id,
+            read,
+            digest=b"".join(each.digest for each in parts) + hashlib.sha256(defaults).digest(),
+        )
+
+    async def _programme(self) -> bytes | ServerFailure:
+        """The programme, whose units are its events' defaults. One that is not shown to us has none."""
+        try:
+            text = await self._get(
+                f"programs/{quote(self._config.program_id or '', safe='')}", [], "its programme"
+            )
+            return text if isinstance(msgspec.json.decode(text), dict) else NO_DEFAULTS
+        except (_Refused, _NotFound):
+            return NO_DEFAULTS
+        except (ServerFailure, msgspec.DecodeError) as failure:
+            return ServerFailure(str(failure))
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
         """OpenADR 3 has no answer to an event. No report is ever sent, even if an event asks for one."""
 
-    async def _listed(self, targets: list[str], inner_ids: Sequence[str]) -> tuple[list[Event], str]:
+    async def _listed(self, targets: list[str], inner_ids: Sequence[str]) -> tuple[list[_Listed], str]:
         """The events, and a sentence if those that have targets may be missing."""
         self._seen = {}
         try:
@@ -117,23 +172,21 @@ class Ven3:
             return found, "" if self._lists_targeted_events else doubt
         return found, ""
 
-    async def _current(self, query: Query) -> tuple[list[Event], set[str]]:
+    async def _current(self, query: Query) -> tuple[list[_Listed], set[str]]:
         """The listed events that have not ended, and the only target of each listed event that has one.
 
         Some servers list every event that they ever had, so ended ones are dropped as the pages come.
         """
-        found, shown, now_s = list[Event](), set[str](), self._clock.now_s()
+        found, shown, now_s = list[_Listed](), set[str](), self._clock.now_s()
         async for text in self._all_pages(query):
             if not (listed := self._known.get(digest := hashlib.sha256(text).digest())):
-                listed = _listed_as(text)
+                listed = _listed_as(text, digest)
                 await asyncio.sleep(0)  # The API shares this process.
             self._seen[digest] = listed
             if listed.targets == 1:
                 shown.add(listed.only_target)
             if not has_ended(listed.end_s, now_s):
-                found.append(
-                    Event(listed.event_id, partial(read_event, text, self._config.ven_name), digest=digest)
-                )
+                found.append(listed._replace(text=text))
             if len(found) > MOST_EVENTS:
                 raise ServerFailure(f"it lists more than {MOST_EVENTS:,} events that have not ended")
         return found, shown
@@ -161,19 +214,20 @@ class Ven3:
         raise ServerFailure(f"it lists more than {MOST_LISTED:,} events; ask for old ones to be deleted")
 
     async def _page(self, query: Query, skip: int) -> bytes:
+        page = [("programID", self._config.program_id or ""), ("skip", str(skip)), ("limit", str(PAGE))]
+        return await self._get("events", page + query, "events")
+
+    async def _get(self, path: str, query: Query, what: str) -> bytes:
         had_token = bool(self._token)
         if self._config.client_secret and not had_token:
             await self._log_in(Path(self._config.client_secret).read_text().strip())
-        page = [("programID", self._config.program_id or ""), ("skip", str(skip)), ("limit", str(PAGE))]
         headers = {"Authorization": f"Bearer {self._token}"} if self._token else {}
-        asked = self._session.get(
-            f"{self._url}/events", params=page + query, headers=headers, allow_redirects=False
-        )
+        asked = self._session.get(f"{self._url}/{path}", params=query, headers=headers, allow_redirects=False)
         async with asked as response:
             if not had_token or response.status not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
-                return await _accepted(response, "a request for events").read()
+                return await _accepted(response, f"a request for {what}").read()
         self.forget_registration()  # Tokens expire.
-        return await self._page(query, skip)
+        return await self._get(path, query, what)
 
     async def _log_in(self, secret: str) -> None:
         """OpenADR puts the secret in the form, but an OAuth server need take only HTTP Basic (RFC 6749)."""
@@ -192,10 +246,17 @@ def _id_of(text: bytes) -> str:
     return str(msgspec.json.decode(text, type=_Head).id)
 
 
-def _listed_as(text: bytes) -> _Listed:
+def _listed_as(text: bytes, digest: bytes) -> _Listed:
     head = msgspec.json.decode(text, type=_Head)
     targets = head.targets if isinstance(head.targets, list) else []
-    return _Listed(str(head.id), len(targets), str(targets[0]) if targets else "", end_of(text))
+    return _Listed(
+        str(head.id),
+        len(targets),
+        str(targets[0]) if targets else "",
+        end_of(text),
+        lacks_units(text),
+        digest,
+    )
 
 
 def _target_queries(targets: Iterable[str]) -> Iterator[Query]:
@@ -212,8 +273,8 @@ def _target_queries(targets: Iterable[str]) -> Iterator[Query]:
 
 def _accepted(response: aiohttp.ClientResponse, what: str) -> aiohttp.ClientResponse:
     if response.status != HTTPStatus.OK:
-        is_refused = response.status in REFUSALS
-        raise (_Refused if is_refused else ServerFailure)(
+        other = _NotFound if response.status == HTTPStatus.NOT_FOUND else ServerFailure
+        raise (_Refused if response.status in REFUSALS else other)(
             f"it answered {what} with {response.status} {response.reason}"
         )
     return response
