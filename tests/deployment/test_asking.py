@@ -7,10 +7,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lowmere.errors import Unavailable
+from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.operator import connection
-from lowmere.provision.operator import write_operator
+from lowmere.provision.operator import read_operator_config, write_operator
 
 DONE, NO_QUORUM = (200, 1), (503, {"error": "no quorum"})
 
@@ -73,3 +73,29 @@ def test_a_change_that_may_have_been_made_is_not_sent_again(tmp_path):
     with stand_in(tmp_path, answer) as config, pytest.raises(Unavailable, match="may or may not"):
         connection.ask(config, "POST", "/api/v1/to-share", into=dict)
     assert len(sent) == 1
+
+
+OLD_OR_BROKEN = {
+    "can't read the store": (
+        503,
+        {"error": "written in format 4, but this Lowmere reads format 3: upgrade it"},
+    ),
+    "lacks the route": (404, b"404: Not Found"),
+    "lacks a field": (400, {"error": "bad body: Object contains unknown field `new`"}),
+    "has a fault": (500, {"error": "this replica failed to answer", "is_unchanged": True}),
+}
+
+
+@pytest.mark.parametrize("fault", OLD_OR_BROKEN)
+@pytest.mark.parametrize("method", ["GET", "POST"])
+def test_one_old_or_broken_replica_blocks_no_command(tmp_path, method, fault):
+    def answer(request):
+        return DONE if request.path.endswith("/revision") else OLD_OR_BROKEN[fault]
+
+    (other := tmp_path / "other").mkdir()
+    with stand_in(tmp_path, answer) as old, stand_in(other, lambda _: (200, 7)) as sound:
+        urls = [read_operator_config(each).replicas[0] for each in (old, sound)]
+        both = write_operator(tmp_path / "both.toml", urls, "0" * 48, None)
+        assert connection.ask(both, method, "/api/v1/to-share", into=int) == 7
+        with pytest.raises(UserError, match=r"nothing was changed|upgrade every replica first"):
+            connection.ask(old, method, "/api/v1/to-share", into=int)

@@ -84,8 +84,10 @@ class Coop:
 
     def ask(self, method, path, body=None, into=None):
         query = dict(parse_qsl(urlsplit(path).query))
-        if path == "holidays":
-            answer = self.run(set_holidays(self.call, body) if method == "POST" else list_holidays(self.call))
+        if path.startswith("holidays"):
+            answer = self.run(
+                set_holidays(self.call, body, **query) if method == "POST" else list_holidays(self.call)
+            )
         elif method == "GET":
             answer = self.run(list_rosters(self.call, **query))
         else:
@@ -164,6 +166,18 @@ def test_a_stale_export_undoes_no_later_holiday(coop_of, tmp_path):
     coop.ask("POST", "holidays", [date(2027, 12, 25)])
     with pytest.raises(UserError, match=r"out of date.*remove holiday 2027-12-25"):
         apply(coop, tmp_path / "out")
+    assert coop.ask("GET", "holidays") == ["2027-12-25"]
+
+
+def test_a_holiday_that_is_set_while_apply_waits_for_consent_is_not_undone(coop_of, tmp_path):
+    def consent(_):
+        return coop.ask("POST", "holidays", [date(2027, 12, 25)])
+
+    coop = coop_of(NORTH)
+    write_folder(tmp_path / "out", [feeder("north", 100, farm("a", 50.0))], [date(2028, 1, 1)])
+    with pytest.raises(UserError, match="holidays have been changed") as refusal:
+        apply(coop, tmp_path / "out", consent=consent)
+    assert not isinstance(refusal.value, Unavailable) and coop.rosters() == {"north": NORTH}
     assert coop.ask("GET", "holidays") == ["2027-12-25"]
 
 

@@ -100,3 +100,13 @@ async def test_an_events_limit_is_listed_only_once_the_usual_cap_is_over_it(scen
     assert await scene.must(f"GET {path}/caps") == []
     await scene.others.txn((), [put_roster(replace(FEEDER, cap_kw=2 * FEEDER.cap_kw))])
     assert [each["cap_kw"] for each in await scene.must(f"GET {path}/caps")] == [FEEDER.cap_kw]
+
+
+async def test_a_replica_that_fails_before_a_change_says_that_nothing_was_changed(tmp_path, monkeypatch):
+    async def fail(*_):
+        raise OSError("its disk has gone")
+
+    async with serving(tmp_path, monkeypatch) as scene:
+        monkeypatch.setattr("lowmere.replica.api.overrides.named_feeders", fail)
+        status, answer = await scene.ask("POST to-share", {})
+        assert (status, answer["is_unchanged"]) == (500, True)

@@ -59,8 +59,8 @@ def restore(
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
-        else "Restored the tariffs and caps as of {}. Later caps, farms, logins and overrides all stay. "
-        "So do prices for times at which the backup has none; `tariff unload` drops those."
+        else "Restored the tariffs and caps as of {}. Later caps, farms, holidays, logins and overrides "
+        "all stay. So do prices for times at which the backup has none; `tariff unload` drops those."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
     resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
     if not done.skips_rounds:

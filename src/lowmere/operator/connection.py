@@ -133,10 +133,14 @@ def ask(
 def _first_answer(
     urls: Sequence[str], ask_one: Callable[[str], tuple[int, bytes]], patience_s: float
 ) -> bytes:
-    """Asks each replica in turn, and goes round again while one of them may only be held up."""
+    """Asks each replica in turn, and goes round again while one of them may only be held up.
+
+    A replica that is too old for the request, or for the store, is passed over.
+    """
     until_s = time.monotonic() + patience_s
     while True:
         failures, may_pass, outage = [], False, None
+        too_new = list[str]()  # refusals by replicas that may only be older than this command
         for url in urls:
             try:
                 status, answer = ask_one(url)
@@ -146,16 +150,28 @@ def _first_answer(
                 continue
             if status == HTTPStatus.OK:
                 return answer
-            is_outdated = _failure(answer).error.startswith(LATER_FORMAT)  # An upgraded one can answer.
-            if status < 500 and status not in NOT_FINAL and not is_outdated:
+            if UNKNOWN_TO_IT.match(_failure(answer).error):
+                too_new.append(_refusal(url, answer))
+            elif status < 500 and status not in NOT_FINAL and not _is_outdated(answer):
                 raise (Denied if status in (401, 403) else UserError)(_refusal(url, answer))
             failures.append(f"{url}: {_failure(answer).error}")
             outage = outage or _failure(answer).outage
-            may_pass |= status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.PRECONDITION_FAILED)
+            is_held_up = status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.PRECONDITION_FAILED)
+            may_pass |= is_held_up and not _is_outdated(answer)
         if not may_pass or time.monotonic() >= until_s:
+            if too_new and not may_pass:
+                raise UserError(too_new[0])
             message = "\n  ".join([f"no replica could answer{UNCHANGED}.", *failures])
             raise NoQuorum(message, outage) if outage else Unavailable(message)
         time.sleep(AGAIN_S)
+
+
+def _is_outdated(answer: bytes) -> bool:
+    """Whether the replica can't read the store.
+
+    It has then changed nothing, whatever it says: a change first reads the heartbeats, for its date.
+    """
+    return _failure(answer).error.startswith(LATER_FORMAT)
 
 
 def _refusal(url: str, answer: bytes) -> str:
@@ -257,7 +273,7 @@ def _exchange(
         if method == "GET":
             raise
         raise Unavailable(f"{error}: {IN_DOUBT}") from None
-    if status >= 500 and method != "GET" and not _failure(answer).is_unchanged:
+    if status >= 500 and method != "GET" and not (_failure(answer).is_unchanged or _is_outdated(answer)):
         raise Unavailable(f"{_failure(answer).error}: {IN_DOUBT}")
     return status, answer
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from lowmere.core.grid.holidays import digest_of
 from lowmere.core.grid.roster_diff import Difference, differences, holiday_differences, homes_of, summary
 from lowmere.core.grid.site import Feeder
 from lowmere.errors import Unavailable, UserError
@@ -106,17 +107,18 @@ def apply(
         progress,
         sum(len(each.rosters) for each in groups),
     )
+    if has_new_holidays := holidays != holidays_before:  # They go first, so that a refusal changes nothing.
+        connection.ask("POST", f"holidays?replaces={digest_of(holidays_before)}", holidays)
     try:
         left, until_s = sending.send(groups), time.monotonic() + wait_s
         while left and time.monotonic() < until_s:
             time.sleep(LOOK_S)
             left = sending.send(left)
-        if holidays != holidays_before:
-            connection.ask("POST", "holidays", holidays)
     except UserError as error:
         how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
+        how_far += ", and so were the holidays" * has_new_holidays
         error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
-        if sending.done:  # Any other error would say that nothing was changed.
+        if sending.done or has_new_holidays:  # Any other error would say that nothing was changed.
             raise Unavailable(*error.args) from None
         raise
     unchanged = [each for name, each in before.items() if name in sending.waiting]

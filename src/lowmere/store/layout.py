@@ -36,6 +36,7 @@ openadr/turn          which replica polls the network operator's server; likewis
 openadr/links/R       each replica's link to that server; likewise
 notes/moved           empty; written with every change of owner, so that the owners need not be read
 notes/pages/R         the address of each replica's page; likewise
+notes/logouts/LOGIN   empty; its revision is that of the last logout. If it is lost, so is an audit entry
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
 notes/spares/R        empty; that copy is only a spare, on the replica's own machine; likewise

@@ -14,7 +14,7 @@ from lowmere.store.client import Client, Get, Item, Operation, Put, StoreUnavail
 
 MOST_NAMED = 1000  # feeders in a notice. A change to more is taken for one to all.
 AGAIN_S = 0.5  # after a watch has ended
-_UNREAD = layout.FEEDERS, layout.OPERATORS, layout.NOTICE, layout.CLAIMS  # by any owner
+_UNREAD = layout.FEEDERS, layout.OPERATORS, layout.NOTICE, layout.CLAIMS, layout.LOGOUTS  # by any owner
 
 
 def notice_of(writes: Iterable[Operation]) -> Put:

@@ -58,7 +58,7 @@ from lowmere.store.versions import digests_in
 
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
 # promised and what has been stopped: none of that is safe to forget.
-TURNED_BACK = (layout.TARIFF, layout.TARIFF_TERMS, layout.HOLIDAYS, layout.CAPS)
+TURNED_BACK = (layout.TARIFF, layout.TARIFF_TERMS, layout.CAPS)
 # What a store keeps even when it catches up: its rounds, and what a theft has left to be done.
 NEVER_DELETED = (
     *HISTORY,
@@ -141,8 +141,7 @@ async def restore(
             later = _may_be_later(live, saved)
             saved |= {} if is_behind(live, saved) else _without_removed_targets(live, saved)
             saved |= _with_later_prices(later, saved) | _with_later_caps(later, saved)
-            kept_if_new = layout.TARIFF_TERMS, layout.HOLIDAYS
-            saved = {key: later[key] for key in later if key.startswith(kept_if_new)} | saved
+            saved = {key: later[key] for key in later if key.startswith(layout.TARIFF_TERMS)} | saved
         writes = plan(live, saved, first=[layout.UNREVIEWED, *orders])
         # A signer that found the digest of an older head would put a refusal in place of its restored vote.
         heads = (each.key for each in writes if each.key.startswith(layout.HEADS))

@@ -1,5 +1,6 @@
 """Public holidays. Each is a day of the co-op's own calendar, counted from 1 January 1970."""
 
+import hashlib
 from collections.abc import Iterable
 from datetime import date, timedelta
 from functools import lru_cache
@@ -24,6 +25,11 @@ def day_of(holiday: date) -> int:
 def date_of(day: int) -> date:
     """The date that has this number. One that no `date` can hold counts as the nearest."""
     return _EPOCH + timedelta(min(max(day, day_of(date.min)), day_of(date.max)))
+
+
+def digest_of(holidays: Iterable[date]) -> str:
+    """What names a list of holidays: the SHA-256 of its dates, in order, with commas between."""
+    return hashlib.sha256(",".join(map(date.isoformat, sorted(set(holidays)))).encode()).hexdigest()
 
 
 def near(days: Iterable[int], now: int) -> tuple[int, ...]:

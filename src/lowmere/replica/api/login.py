@@ -92,7 +92,8 @@ class Logins:
 
     def __init__(self, own: Client, monitor: Monitor, copy: Path) -> None:
         self._own, self._monitor, self._copy = own, monitor, copy
-        self._last, self._is_due, self._logouts = b"", asyncio.Event(), Logouts()
+        self._last, self._is_due, self._logouts = b"", asyncio.Event(), Logouts(copy.with_name("logouts"))
+        self._is_store_current = False
         with contextlib.suppress(OSError):
             self._last = copy.read_bytes()
 
@@ -115,16 +116,17 @@ class Logins:
     async def log_out(self, request: web.Request) -> bool:
         """End the session of the request's cookie, and every other of its login at any replica.
 
-        Returns False if the other replicas could not be told yet. It then keeps trying, while it runs.
+        Returns False if the other replicas could not be told yet. It then keeps trying.
         """
         cookie, sessions, client = request.cookies.get(cookie_name(request), ""), request.app[SESSIONS], None
         if cookie not in sessions:
             return True
-        sessions.end(cookie)
-        with contextlib.suppress(StoreUnavailable, HalfRestored):
-            *_, client = await self._read_anywhere()
+        if self._is_store_current:  # A change to an old store would make its loss permanent.
+            with contextlib.suppress(StoreUnavailable, HalfRestored):
+                *_, client = await self._read_anywhere()
         if name := sender.name if (sender := self._last_known(request, cookie)) else "":
-            self._logouts.unstored.add(name)
+            self._logouts.add(name)
+        sessions.end(cookie)
         if client:
             await self._logouts.store(client)
         return name not in self._logouts.unstored
@@ -149,7 +151,8 @@ class Logins:
         return None
 
     async def keep_copy(self) -> None:
-        """Keep the file up to date, until cancelled."""
+        """Keep the file up to date, and store logouts, until cancelled. Call it once past the start gate."""
+        self._is_store_current = True
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch())
             await self._copy_changes()
@@ -187,8 +190,8 @@ class Logins:
         logins, settings, gaps, logouts = await client.read(*LOGIN_READS)
         refuse_if_half_restored(settings, gaps)
         self._last = logins[0].value if logins else self._last
-        self._logouts.take(logouts, base := revision_base(marker_in(gaps)))
-        return logins, base
+        self._logouts.take(logouts, gaps)
+        return logins, revision_base(marker_in(gaps))
 
 
 LOGINS = web.AppKey("logins", Logins)

@@ -68,7 +68,7 @@ class Failure(Struct, frozen=True, omit_defaults=True):
     """The body of every answer that is not a success."""
 
     error: str
-    is_unchanged: bool = False  # With a 503: nothing was stored, so an operator's change may be sent again.
+    is_unchanged: bool = False  # With a 5xx: nothing was stored, so an operator's change may be sent again.
 
 
 class Stale(Exception):

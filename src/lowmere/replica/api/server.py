@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Coroutine
 from functools import cache, partial
+from http import HTTPStatus
 from pathlib import Path
 
 import msgspec
@@ -214,7 +215,7 @@ class Api:
             raise
         if route.method == "GET":
             await self._who(route, request, store)
-        elif self._copy and route.role != "meter" and not route.only_looks(request):
+        elif self._copy and _confirms_a_change(route, request, answer):
             await self._copy.before_confirming()
         return answer
 
@@ -236,9 +237,21 @@ class Api:
                 outage = replicas.outage_of(self._config, error.health)
                 return _json(replicas.NoQuorumFailure(text, is_unchanged, outage=outage), 503)
             return _json(Failure(text, is_unchanged), 503)
+        except web.HTTPException:
+            raise
+        except Exception:  # The fault may be this replica's alone, so say whether another may be asked.
+            log.exception("%s %s failed", route.method, route.path)
+            is_known = route.role == "operator" and route.handler is not backup.restore_backup
+            text = "this replica failed to answer; see its log"
+            return _json(Failure(text, is_known and not caller.may_have_changed), 500)
         else:
             return answer if isinstance(answer, web.StreamResponse) else _json(answer)
         return _json(Failure(text), 503 if caller.may_have_changed else status)  # A 4xx changes nothing.
+
+
+def _confirms_a_change(route: Route, request: web.Request, answer: object) -> bool:
+    is_still_to_be_stored = isinstance(answer, web.Response) and answer.status == HTTPStatus.ACCEPTED
+    return not (route.role == "meter" or route.only_looks(request) or is_still_to_be_stored)
 
 
 async def _remember_farms_keys(config: ReplicaConfig, client: Client, clock: Clock) -> None:
