@@ -97,6 +97,7 @@ class AlarmKind(StrEnum):
     FEEDER_SHED = "feeder_shed", ALARM
     OUTSIDE_COPY_FAILING = "outside_copy_failing", ALARM
     HISTORY_MISSING = "history_missing", NOTICE
+    REPLICA_PROCESS_HUNG = "replica_process_hung", ALARM
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
     REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", NOTICE
 

@@ -34,7 +34,7 @@ async def three_working(folder, monkeypatch, members=VOTERS, leaving=0):
         async def membership(_):
             return Membership(members, leaving, 1, read_member_list(scene.config.member))
 
-        scene.survey = survey
+        scene.survey, scene.supervisor = survey, own
         monkeypatch.setattr(FailureDetector, "read_live", read_live)
         monkeypatch.setattr(Admin, "membership", membership)
         yield scene
@@ -60,3 +60,11 @@ async def test_none_may_be_stopped_while_anothers_disk_is_full(tmp_path, monkeyp
         listed, status = await scene.must("GET replicas"), await scene.must("GET status")
         assert not listed["settled"] and "0 MB free" in listed["replicas"][0]["sentence"]
         assert "replica_not_signing" in [each["kind"] for each in status["alarms"]]
+
+
+async def test_none_may_be_stopped_while_a_process_of_another_hangs(tmp_path, monkeypatch):
+    async with three_working(tmp_path, monkeypatch) as scene:
+        scene.supervisor.unresponsive.add("api")
+        listed, status = await scene.must("GET replicas"), await scene.must("GET status")
+        assert not listed["settled"] and "Not responding: api" in listed["replicas"][0]["sentence"]
+        assert "replica_process_hung" in [each["kind"] for each in status["alarms"]]

@@ -94,7 +94,7 @@ async def list_replicas(call: RequestContext) -> Replicas:
     voting = {
         name
         for name, each in found.items()
-        if (each.state, each.list_number) == ("voting", kept.replicas.number)
+        if (each.state, each.list_number) == ("voting", kept.replicas.number) and not each.unresponsive
     }
     unready = [peer.name for peer in member_list.peers if peer.name not in working & voting]
     fetching = [] if unready else await _fetching_history(call, member_list, found)
@@ -151,7 +151,7 @@ async def _survey(
 
 def _advice(unready: Sequence[str], count: int) -> str:
     if unready:
-        return f"Stop no other replica until {' and '.join(unready)} can vote and run rounds."
+        return f"Stop no other replica until {' and '.join(unready)} can vote, run rounds and take commands."
     if count < 3:
         return "Rounds stop while any replica is down. It takes three to ride that out."
     return "Any one replica may be stopped."

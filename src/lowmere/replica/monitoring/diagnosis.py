@@ -166,6 +166,9 @@ def _replica_faults(replica: ReplicaHealth) -> Iterator[Alarm]:
     if replica.state == "voting" and replica.is_signing is False:
         text = f"{replica.name}: it is not signing outcomes. Check its log, its disk and its clock."
         yield Alarm(AlarmKind.REPLICA_NOT_SIGNING, text)
+    if replica.unresponsive:
+        text = f"{replica.name}: no heartbeat from its {', '.join(replica.unresponsive)}. See its log."
+        yield Alarm(AlarmKind.REPLICA_PROCESS_HUNG, text)
     if replica.clock_error_s:
         text = f"{replica.name}: its clock is about {replica.clock_error_s:.0f} s from another replica's."
         yield Alarm(AlarmKind.CLOCKS_DIFFER, f"{text} Set the wrong one right.")

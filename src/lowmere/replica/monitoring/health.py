@@ -28,6 +28,7 @@ class ReplicaHealth(Struct, frozen=True):
     is_signing: bool | None = None  # It has voted on each feeder's last outcome; unknown without a quorum.
     is_full: bool = False  # The store is over its quota, and takes no writes.
     clock_error_s: float = 0.0  # by which its clock may be out; 0 if it is within seconds of most
+    unresponsive: tuple[str, ...] = ()  # those of its processes that hang, or keep ending
 
 
 class OrdersInForce(Struct, frozen=True):

@@ -254,7 +254,12 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
             name, "silent", "No answer. Start `lowmere replica` there, or check the network."
         )
     fault = status.state == "voting" and status.write_fault
-    sentences = status.sentence, status.copy_doubt, fault and f"It may be unable to sign, since {fault}."
+    sentences = (
+        status.sentence,
+        status.copy_doubt,
+        fault and f"It may be unable to sign, since {fault}.",
+        status.unresponsive and f"Not responding: {', '.join(status.unresponsive)}.",
+    )
     return ReplicaHealth(
         name,
         status.state,
@@ -264,5 +269,6 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
         software=status.software,
         size_bytes=status.size_bytes,
         is_full=status.is_full,
+        unresponsive=status.unresponsive,
         expires_s=status.expires_s or None,
     )

@@ -25,11 +25,12 @@ function openAdrEntry({ openadr: { replica, synced_s }, alarms, now_s }) {
   );
 }
 
-function replicaEntry({ name, state, sentence: said, workers, is_signing, is_leader, software }) {
+function replicaEntry({ name, state, sentence: said, workers, is_signing, is_leader, software, unresponsive = [] }) {
   const isIdle = state === "voting" && workers === 0;
   const cantSign = state === "voting" && is_signing === false;
-  const level = cantSign ? "bad" : isIdle ? "warn" : (REPLICA_LEVELS[state] ?? "bad");
-  const facts = [is_leader && "leader", workers !== null && count(workers, "worker"), software];
+  const hangs = unresponsive.length > 0;
+  const level = cantSign || hangs ? "bad" : isIdle ? "warn" : (REPLICA_LEVELS[state] ?? "bad");
+  const facts = [is_leader && "leader", workers !== null && count(workers, "worker"), software, hangs && `not responding: ${unresponsive.join(", ")}`];
   return h(
     "li",
     h("p.row", h("b", name), h(`span.state.${level}`, cantSign ? "not signing" : state.replace("_", " "))),

@@ -1,21 +1,25 @@
 """The etcd process: finding a good program, starting it and stopping it."""
 
 import asyncio
+import contextlib
 import ctypes
+import logging
 import os
 import re
 import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import NoReturn
 
 from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
 from lowmere.store.etcd.config import MemberConfig, SetupError
 from lowmere.store.etcd.disk import MemberDisk
 
 OLDEST_PATCH, ADVISED_PATCH = 28, 37  # of 3.5; scripts/install-etcd has the same rules
+LOOK_S, FROZEN_LOOKS = 1.0, 45  # It counts looks, so a pause of the whole machine kills nothing.
 MAX_LOG_BYTES = 16 * 2**20
 # Go's monitor thread naps for 20 µs, many times, whenever etcd has run. With this slack the naps merge.
 TIMER_SLACK_NS = 1_000_000
@@ -102,6 +106,17 @@ class Etcd:
         """The exit code, negative for a signal; None while it runs."""
         return self._process.poll()
 
+    def cpu_ticks(self) -> int | None:
+        """The processor time that it has used; None if that can't be read."""
+        with contextlib.suppress(OSError):
+            user, system = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+            return int(user) + int(system)
+        return None
+
+    def kill(self) -> None:
+        """Kills etcd, without waiting for its end."""
+        self._process.kill()
+
     def trim_log(self) -> None:
         """Moves etcd.log's contents to etcd.log.1 once they pass MAX_LOG_BYTES."""
         if self.log_path.stat().st_size > MAX_LOG_BYTES:
@@ -119,6 +134,22 @@ class Etcd:
         finally:
             self._process.kill()
             self._process.wait()
+
+
+async def kill_when_frozen(running: Callable[[], Etcd | None]) -> NoReturn:
+    """Kills an etcd that has stopped using the processor, so that its supervisor starts another.
+
+    Even an idle one runs its timers and answers its supervisor. Its silence alone would not do as a sign: it
+    answers nobody while it opens or defragments a large database.
+    """
+    last, looks = None, 0
+    while True:
+        await asyncio.sleep(LOOK_S)
+        ticks = etcd.cpu_ticks() if (etcd := running()) else None
+        last, looks = ticks, looks + 1 if ticks == last and ticks is not None else 0
+        if etcd and looks == FROZEN_LOOKS:
+            logging.getLogger(__name__).error("etcd is frozen, so it is killed")
+            etcd.kill()
 
 
 def _steers_etcd(variable: str) -> bool:

@@ -53,6 +53,7 @@ class Status(Struct, frozen=True):
     write_fault: str = ""  # why its disk may not take the signer's record of the next outcome
     copy_doubt: str = ""  # why the store may lack something that this replica's outside copy holds
     has_history: bool = False  # Since it started, its disk was found to hold every segment that can be had.
+    unresponsive: tuple[str, ...] = ()  # those of its processes that hang, or keep ending
 
 
 @cache  # It is asked ten times a second.

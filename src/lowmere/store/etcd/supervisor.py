@@ -18,6 +18,7 @@ from lowmere.store.etcd.copies import CopyInDoubt
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, PushMemberList, newest
 from lowmere.store.etcd.membership import MEMBER_LIST_KEY, Admin, Membership
 from lowmere.store.etcd.own_member import Learner, OwnMember
+from lowmere.store.etcd.process import kill_when_frozen
 from lowmere.store.etcd.recovery import (
     HALT_S,
     STEP_DEADLINE_S,
@@ -57,6 +58,7 @@ class Supervisor:
         self._copy_doubt, self._history = copy_doubt, SegmentFolder.on_disk(config.data_dir)
         with contextlib.suppress(OSError):  # A disk that can't be written never votes.
             self._history.mark(is_filled=False)  # It may be an old one.
+        self.unresponsive: set[str] = set()  # as in the status; the launcher keeps it
         self.recovery_began = asyncio.Event()  # The store may then have gone back.
         self._turn_lock = asyncio.Lock()
         self._proofs = HeldProofs()
@@ -74,6 +76,7 @@ class Supervisor:
             copy_doubt=self._copy_doubt,
             write_fault=self._own.disk.write_fault(),
             has_history=self._history.is_filled(),
+            unresponsive=tuple(sorted(self.unresponsive)),
         )
 
     def set_copy_doubt(self, doubt: str) -> None:
@@ -96,6 +99,7 @@ class Supervisor:
             stack.push_async_callback(own.stop_and_leave_proof)
             stack.callback((upkeep := asyncio.create_task(own.upkeep.run(link))).cancel)
             stack.callback(asyncio.create_task(self._teach(link)).cancel)
+            stack.callback(asyncio.create_task(kill_when_frozen(lambda: own.etcd)).cancel)
             stack.callback(asyncio.create_task(pass_on_a_slow_lead(config, own.admin)).cancel)
             stack.callback(asyncio.create_task(own.keys.spread(link, lambda: own.member_list.peers)).cancel)
             limits = limit_sockets(lambda: own.status.etcd_pid, config.peer_port, own.keys.addresses)
