@@ -185,6 +185,23 @@ class StorageFarm(SunSpecFarm):
                     module.DCW.cvalue = each
 
 
+class HybridFarm(StorageFarm):
+    """A hybrid of 50 kW at night. Model 123 limits its whole output, and so its battery's discharge."""
+
+    def __init__(self):
+        super().__init__((103, 121, 123, 124, 160), hybrid=True)
+        self.chains[BATTERY][121].WMax.cvalue, self._limits = 50_000, self.chains[BATTERY][123]
+        self._limits.set_dict({name: 0 for name in self._limits.points if name.startswith("WMaxLim")})
+
+    @property
+    def most_output_kw(self):
+        return self._limits.WMaxLimPct.cvalue / 2 if self._limits.WMaxLim_Ena.value else 50
+
+    @property
+    def battery_kw(self):
+        return max(super().battery_kw, -self.most_output_kw)
+
+
 class CurtailedFarm(SunSpecFarm):
     """The same with a solar inverter of 50 kW, whose output is limited in model 704 or 123."""
 

@@ -1,9 +1,11 @@
 """Devices that are described by a profile, on a pymodbus server. Registers are encoded by pymodbus."""
 
 import asyncio
+import itertools
 import math
 import re
 import tomllib
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import pytest
@@ -23,7 +25,7 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import ModbusServer
-from tests.drivers.rig import SITE, blocks, driver_for, opened
+from tests.drivers.rig import SITE, blocks, driver_for, opened, read_until
 
 ACME, BENCH = blocks("adding-a-modbus-device.md", "toml")
 HOLDING, INPUT, WRITE_ONE, WRITE_MANY = 3, 4, 6, 16
@@ -154,6 +156,7 @@ def test_a_bad_profile_is_refused_naming_the_file_and_the_key(tmp_path, old, new
 
 def test_every_included_profile_loads_and_says_if_it_is_untried(tmp_path):
     for path in PROFILES.iterdir():
+        assert read_profile(path.stem, tmp_path).stop
         assert (
             read_profile(path.stem, tmp_path).tried_on_hardware or "UNTRIED ON HARDWARE" in path.read_text()
         )
@@ -177,6 +180,7 @@ async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_amon
     system = {820: 9000, 821: -500, 822: 3000, 811: 1000, 812: 1000, 813: 1500, 843: 40}
     values = {(100, HOLDING, address): words(each, "INT16") for address, each in system.items()}
     values |= {(227, HOLDING, address): words(-200, "INT16") for address in (12, 13, 14)}
+    values[40, HOLDING, 2600] = [9000]
     with Registers(values) as device:
         table = {
             "kind": "modbus",
@@ -189,6 +193,113 @@ async def test_the_victron_profile_adds_up_its_phases_and_splits_a_setpoint_amon
             assert await driver.read() == approx((11.5, 3.5, -6, 80, ""))
             await driver.command(-10, 15)
             assert device.writes == [(227, WRITE_MANY, each, words(-3333, "INT16")) for each in (37, 40, 41)]
+
+
+@pytest.mark.parametrize("meter_unit", [30, 41, 2])
+async def test_a_victron_that_loses_its_meter_gives_no_grid_figure_until_it_is_back(meter_unit):
+    values = {(100, HOLDING, address): [10] for address in (820, 821, 822, 811, 812, 813, 843)}
+    values |= {(227, HOLDING, address): [1] for address in (12, 13, 14)} | {(meter_unit, HOLDING, 2600): [10]}
+    with Registers(values) as device:
+        table = {
+            "kind": "modbus",
+            "profile": "victron-ess",
+            "host": LOOPBACK,
+            "port": device.port,
+            "unit": 227,
+        }
+        async with opened(table) as driver:
+            await read_until(driver, lambda sample: not sample.trouble)
+            del values[meter_unit, HOLDING, 2600]
+            sample = await driver.read()
+            assert math.isnan(sample.grid_kw) and "grid meter" in sample.trouble
+            values[meter_unit, HOLDING, 2600] = [10]
+            assert (await driver.read()).grid_kw == approx(0.03)
+
+
+@pytest.fixture
+def huawei():
+    sizes = {
+        47246: 1,
+        47087: 1,
+        47083: 1,
+        47247: 2,
+        47249: 2,
+        47100: 1,
+        37113: 2,
+        37765: 2,
+        37760: 1,
+        32064: 2,
+    }
+    with Registers({(1, HOLDING, address): [0] * size for address, size in sizes.items()}) as device:
+        device.table = {"kind": "modbus", "profile": "huawei-luna", "host": LOOPBACK, "port": device.port}
+        yield device
+
+
+@pytest.mark.parametrize("status", [0, 1])
+async def test_a_huawei_gives_a_grid_figure_only_while_its_meter_is_online(huawei, status):
+    huawei.values[1, HOLDING, 37100] = [status]
+    async with opened(huawei.table) as driver:
+        assert math.isfinite((await driver.read()).grid_kw) == bool(status)
+
+
+@pytest.mark.parametrize("states_its_stop", [True, False])
+@pytest.mark.parametrize("refused", [set(), {47247}])
+async def test_a_stop_switches_off_a_huaweis_grid_charging_and_starts_no_run(
+    huawei, tmp_path, states_its_stop, refused
+):
+    text = (PROFILES / "huawei-luna.toml").read_text()
+    (tmp_path / "own.toml").write_text(text if states_its_stop else text.partition("stop = [")[0])
+    async with opened(huawei.table | {"profile": "own.toml"}, folder=tmp_path) as driver:
+        await driver.command(20, 15)
+        huawei.writes.clear()
+        huawei.read_only = refused
+        with pytest.raises(OSError) if refused else nullcontext():
+            await driver.stop_battery()
+        assert {
+            address: held for _, _, address, held in huawei.writes if address in (47083, 47087, 47100)
+        } == {47087: [0]}
+        huawei.read_only = set()
+
+
+@pytest.mark.parametrize("address", [47087, 47246])
+async def test_a_setting_that_is_acknowledged_and_not_kept_is_an_error(huawei, address):
+    class Forgetful(dict):
+        def __setitem__(self, key, held):
+            super().__setitem__(key, [1] if key[2] == address else held)
+
+    huawei.values = Forgetful(huawei.values | {(1, HOLDING, address): [1]})
+    driver = driver_for(huawei.table)
+    with pytest.raises(OSError, match=f"keeps 1 at address {address}, and not 0"):
+        await driver.command(-5, 15)
+    assert huawei.values[1, HOLDING, 47249] == [0, 0]
+    with suppress(OSError):
+        await driver.close()
+
+
+async def test_a_device_that_says_that_it_is_busy_is_asked_again(acme, tmp_path):
+    async def busy_by_turns(*request):
+        return ExcCodes.DEVICE_BUSY if next(turns) else await answer(*request)
+
+    acme.stop()
+    turns, answer, acme._answer = itertools.cycle([True, True, False]), acme._answer, busy_by_turns
+    acme.start()
+    async with opened(table_for(acme, tmp_path), folder=tmp_path) as driver:
+        assert await driver.read() == approx((41, 9, 30, 75, ""))
+        await driver.command(-5, 15)
+        assert acme.values[1, HOLDING, 206] == [2]
+
+
+@pytest.mark.parametrize(
+    ("stop", "named"),
+    [
+        ('{ address = 202, type = "uint32", value = 0 }', "does not write address 204"),
+        ('{ address = 201, type = "uint16", value = "hold_s", scale = 1 }', "more time"),
+    ],
+)
+def test_a_stop_that_would_leave_the_battery_running_is_refused(tmp_path, stop, named):
+    (tmp_path / "acme.toml").write_text(f"{ACME}stop = [{stop}]\n")
+    with pytest.raises(BadConfig, match=named):
+        read_profile("acme.toml", tmp_path)
 
 
 async def test_a_device_that_is_away_is_named_once_and_read_again_when_it_is_back(acme, tmp_path):
@@ -248,7 +359,7 @@ def float32(value):
         ),
         (
             "huawei-luna",
-            {37113: int32(-9000), 37765: int32(2000), 37760: [400], 32064: int32(3000)},
+            {37113: int32(-9000), 37100: [1], 37765: int32(2000), 37760: [400], 32064: int32(3000)},
             3,
             {
                 47246: [0],

@@ -8,7 +8,6 @@ from pytest import approx
 
 from tests.devices.sunspec import CurtailedFarm, StorageFarm, SunSpecFarm
 from tests.drivers.rig import opened, until
-from tests.open_bugs import still_open
 
 
 @pytest.mark.parametrize("own_kw", [-30.0, 25.0])
@@ -38,14 +37,28 @@ async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_the_
             assert farm.battery_kw == 0
 
 
-@still_open("`ChaGriSet` has no timeout, and a computer with no power can't switch it off")
-async def test_model_124s_own_programme_does_not_charge_from_the_grid_after_a_power_cut_in_mid_charge():
+async def test_model_124_stores_spare_solar_and_leaves_grid_charging_off_unless_that_is_allowed():
     with StorageFarm() as farm:
-        farm.solar_kw = 0.0
+        farm.solar_kw = 30.0
         async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
             await driver.command(70, 60)
-            farm.controls.StorCtl_Mod.value, farm.own_kw = 0, 25.0  # as after its timeout
+            driver.allow_grid_charging(False)
+            await driver.command(10, 60)
+            assert farm.battery_kw == 10
+            farm.controls.StorCtl_Mod.value, farm.own_kw, farm.solar_kw = 0, 25.0, 0.0  # after its timeout
             assert farm.battery_kw == 0
+
+
+@pytest.mark.parametrize("ignored", ["ChaGriSet", "InWRte"])
+async def test_a_stop_that_model_124_ignores_in_part_is_an_error_and_the_rest_is_still_written(ignored):
+    with StorageFarm() as farm:
+        async with opened(farm.driver_table | {"has_watchdog": True}) as driver:
+            await driver.command(70, 60)
+            farm.ignores = {ignored}
+            with pytest.raises(OSError, match="does not"):
+                await driver.stop_battery()
+            assert farm.battery_kw == 0
+            farm.ignores = set()
 
 
 @pytest.mark.parametrize(("kind", "has_own_programme"), [(StorageFarm, True), (SunSpecFarm, False)])

@@ -68,6 +68,7 @@ class Rig:
         self.headroom = ALL_CLOSED  # that its outcomes say is for sale, which a day's plan counts on
         self.export_share: float | None = None  # in its outcomes
         self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
+        self.driver = self  # or a real one
         self.passed = None  # what its `farm check` has shown
 
     def now_s(self) -> float:
@@ -95,7 +96,7 @@ class Rig:
 
     async def boot(self, has_climbed: bool = True) -> None:
         """Unless told, it skips the minutes in which a farm with no signal climbs to its allowance."""
-        self.program = FarmApp(self.config, lambda site: self, self, self.passed)
+        self.program = FarmApp(self.config, lambda site: self.driver, self, self.passed)
         # No test cuts the real power, and hours of samples would each wait for a busy disk.
         self.program._writer._pending._sync = lambda descriptor: None
         if has_climbed:

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from lowmere.core.grid.tariff import SiteLimit
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
-from tests.open_bugs import still_open
 
 
 async def limited(
@@ -46,42 +45,25 @@ async def test_an_inverter_falls_back_to_a_limit_that_begins_later(tmp_path, ahe
     assert sent[-1][0] == math.inf and sent[-1][1] <= 10
 
 
-@still_open("it would then be held at that limit until it began")
-async def test_an_inverter_with_no_timer_falls_back_to_a_later_limit_if_its_computer_fails(tmp_path):
-    _, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
-    assert sent[-1][1] <= 10
-
-
-async def test_an_inverter_with_no_timer_is_left_at_a_later_limit_when_its_controller_stops(tmp_path):
-    rig, sent = await limited(tmp_path, NOW + 2, lacks_timer=True)
-    assert sent[-1] == (math.inf, math.inf), "solar is not given up before it need be"
-    await rig.program.stop()
-    assert max(sent[-1]) <= 10 and rig.is_closed
-
-
-@pytest.mark.parametrize(
-    ("ahead", "lacks_timer", "is_fault"),
-    [(2, True, True), (90, True, True), (1, True, False), (2, False, False)],
-)
-async def test_a_later_limit_that_a_dead_computer_would_leave_unheld_is_reported_beforehand(
-    tmp_path, ahead, lacks_timer, is_fault
+@pytest.mark.parametrize(("ahead", "lacks_timer"), [(1, True), (2, True), (90, True), (2, False)])
+async def test_an_inverter_with_no_timer_is_held_under_a_later_limit_and_the_farm_says_so(
+    tmp_path, ahead, lacks_timer
 ):
     rig, sent = await limited(tmp_path, NOW + ahead, lacks_timer=lacks_timer)
-    assert ("timer" in rig.program._flags()) == (sent[-1][1] > 10) == is_fault
+    assert sent[-1][1] <= 10
+    assert ("timer" in rig.program._flags()) == ("no timer" in rig.program.loop.remark) == lacks_timer
     assert not rig.program._faults()
 
 
-async def test_so_is_a_later_cap_on_the_feeders_export_and_a_stop_leaves_the_inverter_under_it(tmp_path):
+async def test_an_inverter_with_no_timer_is_held_under_a_later_cap_on_the_feeders_export(tmp_path):
     rig, sent = await limited(tmp_path, NOW - 8, lacks_timer=True, export_share=0.5)
-    assert not rig.program._flags()
+    assert sent[-1][1] > 0 and not rig.program._flags()
     client = rig.program.round_client
     client.hear(
         NewRoundInputs(replace(client.machine.limits.outlook, export_caps=((NOW + 8, NOW + 9, 0),)), 3)
     )
     await rig.run(6)
-    assert sent[-1][1] > 0 and "timer" in rig.program._flags()
-    await rig.program.stop()
-    assert sent[-1] == (0, 0)
+    assert sent[-1][1] == 0 and "timer" in rig.program._flags()
 
 
 async def test_a_farm_with_a_wrong_clock_keeps_to_its_lowest_limit_on_export(tmp_path):

@@ -17,17 +17,19 @@ _BASES: tuple[int, ...] = (40_000, 0, 50_000)
 _MARKER = [0x5375, 0x6E53]  # "SunS"
 _END_OF_CHAIN = (0xFFFF, 0)  # The standard says 0xFFFF; a zero is no model either.
 _LAST_ADDRESS = 0xFFFF
-_BUSY_CODES = 5, 6, 10, 11
+_BUSY_CODES, _GATEWAY_CODES = (5, 6), (10, 11)
+_BUSY_GAPS_S = 0.05, 0.1, 0.2, 0.4, 0.8  # before each repeat of a request; together under TIMEOUT_S
+READ_BACK_S, READ_BACK_GAP_S = 1.5, 0.25  # A device may take a moment to show what it was told.
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It would log every failure that we also raise.
 
 
 class Refused(OSError):
-    """The device is there, and answered with a Modbus exception."""
+    """The device is there, and does not take this address or value."""
 
 
-class Busy(Refused):
-    """A refusal that says nothing of the address: the device is busy, or a gateway can't reach it."""
+class Busy(OSError):
+    """A refusal that says nothing of the address: the device stays busy, or a gateway can't reach it."""
 
 
 class NoAnswer(OSError):
@@ -48,11 +50,20 @@ class ModbusClient:
         self._is_silent = False  # whether the last request went unanswered
 
     async def ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
-        """The registers in the answer to a request. It connects first if need be. Raises OSError."""
+        """The registers in the answer to a request. A busy device is asked again. Raises OSError."""
         async with self._lock:
-            return await self._ask(request)
+            response = await self._ask(request)
+            for gap_s in _BUSY_GAPS_S:
+                if isinstance(response, PDUexception) and response.exception_code in _BUSY_CODES:
+                    await asyncio.sleep(gap_s)
+                    response = await self._ask(request)
+        if isinstance(response, PDUexception):
+            kind = Busy if response.exception_code in _BUSY_CODES + _GATEWAY_CODES else Refused
+            raise kind(f"refuses a request, with Modbus exception {response.exception_code}")
+        return list(response.registers)
 
-    async def _ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
+    async def _ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> ModbusPdu:
+        """The answer to one request. It connects first if need be."""
         is_new = False
         if not (self._client and self._client.connected):
             is_new = True
@@ -76,10 +87,7 @@ class ModbusClient:
                 return await self._ask(request)
             raise NoAnswer("does not answer") from None
         self._is_silent = False
-        if isinstance(response, PDUexception):
-            kind = Busy if response.exception_code in _BUSY_CODES else Refused
-            raise kind(f"refuses a request, with Modbus exception {response.exception_code}")
-        return list(response.registers)
+        return response
 
     async def read(
         self, unit: int, address: int, count: int, table: Literal["holding", "input"] = "holding"
@@ -184,8 +192,6 @@ class Device:
         while address < _LAST_ADDRESS:
             try:
                 model_id, length = await self._read(address, 2)
-            except Busy:
-                raise
             except Refused:
                 break  # The chain stops short of its end mark.
             except NoAnswer:
@@ -211,6 +217,9 @@ class Device:
                     return base
             except Refused:
                 pass
+            except Busy:
+                if self._has_found_base:
+                    raise
             except NoAnswer:
                 self._bases = self._bases if self._has_found_base else (*others, base)
                 raise

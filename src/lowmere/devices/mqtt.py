@@ -318,9 +318,14 @@ class SolarLimit(Struct, frozen=True, forbid_unknown_fields=True):
     def _names(self) -> set[str]:
         return set(Template(self.payload).get_identifiers())
 
+    @property
+    def lapses(self) -> bool:
+        """Whether the payload tells the device when to go to the fallback."""
+        return "fallback" in self._names and bool(self._names & {"hold_s", "expires_s"})
+
     def text(self, limit_kw: float, fallback_kw: float, hold_s: int, expires_s: int) -> str:
         """The payload of a limit. One that can't say when it lapses is never above the fallback."""
-        if not ("fallback" in self._names and self._names & {"hold_s", "expires_s"}):
+        if not self.lapses:
             limit_kw = min(limit_kw, fallback_kw)
         power, fallback = self._value(limit_kw), self._value(fallback_kw)
         return Template(self.payload).substitute(

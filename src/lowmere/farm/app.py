@@ -326,8 +326,8 @@ class FarmApp:
         return troubles
 
     def _flags(self) -> set[str]:
-        """What the co-op is told: the faults, or else that only this program would hold a later cap."""
-        return set(self._faults()) or ({"timer"} if self.loop.has_cap_ahead_of_inverter else set())
+        """What the co-op is told: the faults, or else that solar is already held under a later cap."""
+        return set(self._faults()) or ({"timer"} if self.loop.is_held_for_a_later_cap else set())
 
     def _why_no_limit_is_held(self) -> str:
         outlook, battery = self.round_client.machine.limits.outlook, self.loop.battery

@@ -1,4 +1,4 @@
-"""`lowmere farm check`: runs the battery for a few minutes, to try its signs, response and timeout."""
+"""`lowmere farm check`: runs the battery for a few minutes, to try each kind of write, and its signs."""
 
 import math
 from collections.abc import Callable
@@ -29,6 +29,7 @@ from lowmere.farm.commissioning_readings import (
     rule_out_small_units,
 )
 from lowmere.farm.commissioning_reserve import set_reserve, try_reserve
+from lowmere.farm.commissioning_solar import try_solar_limit
 from lowmere.farm.gauge import GAUGE_STEP
 from lowmere.runtime.clock import Clock
 
@@ -59,6 +60,7 @@ async def check_installation(
     least_load_kw: float = 0.0,
     ask: Callable[[str], bool] | None = None,
     has_room: bool = True,
+    has_export_cap: bool = False,
 ) -> Findings:
     """Run the check, and close the driver. Raises Failed or Undecided, unless it passes.
 
@@ -72,6 +74,8 @@ async def check_installation(
     check = _Check(bench := Bench(driver, site, clock, say), shown, ask)
     try:
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
+        if not read_only:
+            await try_solar_limit(bench, has_export_cap)
         return Findings(idle, bench.is_solar_silent, check.has_own_programme, check.timeout_s)
     finally:
         try:
@@ -141,6 +145,7 @@ class _Check:
             )
         await self._step(bench.power_kw, "charge")
         await self._timeout()
+        await bench.stop(0.0)  # which must switch off any charging from the grid
         if bench.site.backup_kwh and self._discharge_kw:  # Last, since it may leave nothing to discharge.
             await bench.settle_at_zero()
             bench.power_kw = self._discharge_kw
@@ -182,6 +187,9 @@ class _Check:
             if (await bench.steady(-bench.power_kw)).grid_kw > bench.tolerance_kw:
                 raise
             self._discharge_kw = await self._discharge_part_of_load()
+        else:
+            await bench.stop(-bench.power_kw)
+            bench.say("stop       it stopped when told to")
 
     async def _discharge_part_of_load(self) -> float:
         """The discharge step for an inverter that may not export. Returns the most that it can be told."""

@@ -5,19 +5,22 @@ quarter-hour, or spare solar, and never adds to that quarter-hour's mean draw.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from statistics import median
 
 from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.control.step import METER_NOISE
 from lowmere.core.grid.site import MAX_RESPONSE_S, Site
 from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.devices.batteries.guard import stop_battery
 from lowmere.farm.commissioning_readings import IMPLAUSIBLE, Failed, Undecided
 from lowmere.farm.gauge import GAUGE_STEP, drained_kwh
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
 SAMPLE_S = 1.0
 STEADY_SAMPLES = 3
+WRITE_TRIES = 3
 FIRST_READING_S = 60.0  # Some devices report only now and then.
 METER_LAG_S = 10.0  # by which the controller allows the meter's figure to trail the battery's
 # Parts of the battery's kW: the power that it is tried at, and the least that can be told from noise.
@@ -74,7 +77,7 @@ class Bench:
 
     async def fall_silent(self, seconds: float, charging: DeviceSample) -> DeviceSample:
         """The readings after so long with no request at all."""
-        await self._sleep(seconds)
+        await self.sleep(seconds)
         self._count(charging, seconds)
         self._ran_s = self.clock.uptime_s()
         return await self.read(COMMAND_TIMEOUT_S)
@@ -124,11 +127,8 @@ class Bench:
     ) -> DeviceSample:
         """Send a command, and read a moment later. One that `may_refill` its reserve chooses the power."""
         sent_s = self.clock.uptime_s()
-        try:
-            await self.driver.command(setpoint_kw, hold_s)
-        except OSError as error:
-            raise Undecided(f"the battery took no command: {error}") from None
-        await self._sleep(SAMPLE_S)
+        await self.write("the battery took no command", lambda: self.driver.command(setpoint_kw, hold_s))
+        await self.sleep(SAMPLE_S)
         sample = await self.read(COMMAND_TIMEOUT_S / 2)
         self._count(sample, self.clock.uptime_s() - sent_s)
         if abs(sample.battery_kw) > self.tolerance_kw:
@@ -143,6 +143,33 @@ class Bench:
         if setpoint_kw > 0 and self.site.usable_kwh and self._given_kws < -self.tolerance_kw * SAMPLE_S:
             raise Undecided("the battery has charged all that it first discharged: try again")
         return sample
+
+    async def write(self, complaint: str, send: Callable[[], Awaitable[None]]) -> None:
+        """Send something to a device. As in the control loop, one that fails is sent again."""
+        for _ in range(WRITE_TRIES - 1):
+            with suppress(OSError):
+                await send()
+                return
+            await self.sleep(SAMPLE_S)
+        try:
+            await send()
+        except OSError as error:
+            raise Undecided(f"{complaint}: {error}") from None
+
+    async def stop(self, setpoint_kw: float) -> None:
+        """Send the stop that follows a fault, and see the battery leave the setpoint that it runs at."""
+        await self.write("the battery took no stop", lambda: stop_battery(self.driver))
+        until_s = self.clock.uptime_s() + self.response_s + METER_LAG_S
+        while setpoint_kw and self.is_near(
+            (sample := await self.read(COMMAND_TIMEOUT_S)).battery_kw, setpoint_kw
+        ):
+            if self.clock.uptime_s() > until_s:
+                raise Failed(
+                    f"told to stop, the battery still ran at {sample.battery_kw:.1f} kW: check the profile's "
+                    "`stop`, or that the battery takes a setpoint of 0"
+                )
+            await self.sleep(SAMPLE_S)
+            self._ran_s = self.clock.uptime_s()
 
     def keep_within_connection(self, draw_kw: float) -> None:
         """Raise Undecided if this draw is over it."""
@@ -184,7 +211,7 @@ class Bench:
             if trouble != self._trouble:
                 self.say(f"           waiting up to {deadline_s - self.clock.uptime_s():.0f} s: {trouble}")
             self._trouble = trouble
-            await self._sleep(SAMPLE_S)
+            await self.sleep(SAMPLE_S)
 
     @property
     def tolerance_kw(self) -> float:
@@ -195,7 +222,8 @@ class Bench:
         """Whether they are within the tolerance."""
         return abs(one_kw - other_kw) <= self.tolerance_kw
 
-    async def _sleep(self, seconds: float) -> None:
+    async def sleep(self, seconds: float) -> None:
+        """Wait, and send nothing."""
         await self.clock.sleep_until(self.clock.now_s() + seconds)
 
     def _count(self, sample: DeviceSample, seconds: float) -> None:

@@ -16,7 +16,8 @@ from lowmere.core.grid.samples import Sample
 from lowmere.core.grid.site import stored_after
 from lowmere.core.protocol import savings
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
-from lowmere.devices.batteries import DeviceSample, ReservingDriver
+from lowmere.devices.batteries import DeviceSample
+from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.devices.units import stored_kwh
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
@@ -37,7 +38,7 @@ class ControlLoop:
     def __init__(
         self,
         controller: RoundClient,
-        driver: ReservingDriver,
+        driver: ReloadingDriver,
         writer: BufferedWriter,
         clock: Clock,
         backup: BackupGuard,
@@ -112,11 +113,6 @@ class ControlLoop:
 
     async def stop(self) -> None:
         """Close the driver, which zeroes the battery. If it can't, the last command runs out by itself."""
-        if self.has_cap_ahead_of_inverter:
-            lowest_kw = self.battery.lowest_export_kw
-            last = BatteryCommand({}, solar_limit_kw=lowest_kw, solar_fallback_kw=lowest_kw)
-            for trouble in (await self._limit_solar(last)).values():
-                log.error("the solar inverter may pass a later cap: %s", trouble)
         try:
             await self._driver.close()
         except Exception as error:
@@ -134,7 +130,11 @@ class ControlLoop:
         self.battery.control_state["keeps_full"] = self.battery.keeps_full
         self.battery.can_curtail = self._driver.can_curtail
         self.battery.lacks_solar_timer = self._driver.lacks_solar_timer
+        self.battery.limits_discharge = self._driver.limits_discharge
+        self.battery.has_grid_switch = self._driver.has_grid_switch
+        self._checks.listing_trouble = self._driver.trouble
         self.command = command = self._round_client.turn(cautious)
+        self._driver.allow_grid_charging(not self.battery.grid_charging_limit)
         self._writer.outlook = self._round_client.machine.limits.outlook
         self._writer.tariff_id = self.battery.site.tariff_id
         if command.is_tracked:
@@ -158,10 +158,11 @@ class ControlLoop:
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
 
     @property
-    def has_cap_ahead_of_inverter(self) -> bool:
-        """Whether a later cap on export needs this program, since the inverter has no timer to go to it."""
+    def is_held_for_a_later_cap(self) -> bool:
+        """Whether solar is already under a cap on export that lies ahead, since the inverter has no timer."""
         is_untimed = self.battery.inverter.took_limit and self._driver.lacks_solar_timer
-        return is_untimed and self.battery.lowest_export_kw < self.command.solar_fallback_kw
+        share_kw = self.battery.export_share_kw
+        return is_untimed and self.command.solar_fallback_kw < (math.inf if share_kw is None else share_kw)
 
     @property
     def load_kw(self) -> float | None:
@@ -222,8 +223,13 @@ class ControlLoop:
             return Condition.AWAITS_METER.why
         causes = self._recorder.unproved.causes(before=int(self._interval) - 1)
         words = " and ".join(each.words for each in Misreading if each in causes)
-        return (
-            words and f"recent demand is not yet counted, since {words}: compare it with the device's display"
+        if words:
+            return f"recent demand is not yet counted, since {words}: compare it with the device's display"
+        if self.is_held_for_a_later_cap:
+            return "the solar inverter has no timer, so it is already held under a later cap on export"
+        return (limit := self.battery.grid_charging_limit) and (
+            "the battery stores only spare solar: if this computer failed during a charge from the grid, the "
+            f"inverter's own programme could pass {limit}"
         )
 
     async def _read(self) -> Sample:

@@ -4,6 +4,7 @@ The pass is kept beside the config, since the data folder may be lost, or put ba
 """
 
 import hashlib
+import math
 import os
 import re
 import tomllib
@@ -112,6 +113,16 @@ def is_room_kept(data_dir: Path, now_s: float) -> bool:
     return False
 
 
+def has_export_cap(data_dir: Path) -> bool:
+    """Whether the farm has heard of any limit on its export, now or ahead."""
+    saved = StateFile(data_dir).load()
+    return any(
+        heard.export_limit_at(0, math.inf) < math.inf
+        or any(each.direction == "export" for each in heard.site_limits or ())
+        for heard in filter(None, (saved.outlook, saved.revised))
+    )
+
+
 def site_to_check(config: Path) -> Site:
     """The config's site, with its timeout and any higher backup as the co-op has listed them."""
     settings = read_config(config, Installation)
@@ -174,11 +185,15 @@ def fingerprint(config: Path) -> str:
     """A digest of what a check tries: the [driver] table, its Modbus profile, and whether it discharges."""
     settings, profile = read_config(config, Installation), {}
     if settings.driver.get("kind") == "modbus":
-        from lowmere.devices.batteries.modbus import profile_path  # which needs the `modbus` extra
+        from lowmere.devices.batteries.modbus_profile import PROFILES, profile_path  # the `modbus` extra
 
-        text = profile_path(settings.driver["profile"], config.resolve().parent).read_text("utf-8-sig")
-        profile = tomllib.loads(text) | {"name": "", "tried_on_hardware": False}
+        path = profile_path(settings.driver["profile"], config.resolve().parent)
+        profile = tomllib.loads(path.read_text("utf-8-sig")) | {"name": "", "tried_on_hardware": False}
         profile.pop("idles_after_timeout", None)  # It changes no register, and the check has its own finding.
+        if (
+            path.parent == PROFILES
+        ):  # These came after 0.7.0, and a pass must outlast an upgrade or a rollback.
+            profile = {key: value for key, value in profile.items() if key not in ("stop", "grid_status")}
     battery = settings.site.battery
     tried = settings.driver, profile, battery.kwh * battery.kw > 0, settings.site.usable_kwh > 0
     return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest()

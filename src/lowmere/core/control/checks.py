@@ -35,6 +35,7 @@ class DeviceChecks:
         self._rescale_watch = RescaleWatch(is_live=not devices.is_shadow)
         self.cross_check = CrossCheck(health, response.commands)
         self._misreadings = MisreadingWatch(health)
+        self.listing_trouble = ""  # why the driver can't run the farm as it is listed
 
     def believed(self, sample: Sample, site: Site) -> Sample:
         """Take a sample. It is returned without any figure that is false."""
@@ -65,6 +66,8 @@ class DeviceChecks:
         if has_battery(site) and not self._devices.is_battery_tried:
             sentence = "only the co-op lists it: put it in farm.toml, and run `lowmere farm check`"
             found.append(Finding(Condition.UNTRIED, sentence))
+        if self.listing_trouble:
+            found.append(Finding(Condition.LISTING_REFUSED, self.listing_trouble))
         if has_battery(site) and (sentence := unlisted_timeout(self._devices.timeout_s, site)):
             found.append(Finding(Condition.TIMEOUT_UNLISTED, sentence))
         return found

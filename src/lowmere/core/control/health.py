@@ -35,6 +35,7 @@ class Condition(Effect, Enum):
     # battery_controller.py and meter_validator.py, which give their own sentence for each part
     UNREADABLE = Effect("it has no readings and clock that it can trust", NONE, NONE)
     LOAD_MAY_BE_HIDDEN = Effect("its meter reads far less than on other days", NONE, NONE)
+    OUTPUT_LIMITED = Effect("its inverter has no timer, and so is always held at its fallback limit")
     # checks.py
     METER_LATE = Effect("its meter's readings may be old", TENTH, FULL, "meter")
     METER_IN_WATTS = Effect("its meter reads far beyond its connection", is_gap=True, is_unsummed=True)
@@ -57,6 +58,7 @@ class Condition(Effect, Enum):
     OVERRUN = Effect("it ran harder than it was told to", part="setpoint")
     # checks.py
     UNTRIED = Effect("`lowmere farm check` has not tried it", NONE, NONE, "battery")
+    LISTING_REFUSED = Effect("its driver refuses the co-op's listing", NONE, NONE, "battery")
     TIMEOUT_UNLISTED = Effect("the co-op keeps no room for its long timeout", NONE, NONE, "battery")
     # battery_response.py
     CHARGE_UNSEEN = Effect("no figure shows it charging", NONE, FULL)

@@ -50,12 +50,23 @@ class ReservingDriver(Driver, Protocol):
         """Whether the solar inverter can't go to its fallback by itself, and so is always held there."""
 
     @property
+    def limits_discharge(self) -> bool:
+        """Whether the limit on solar is on a hybrid's whole output, and so on its battery's discharge too."""
+
+    @property
+    def has_grid_switch(self) -> bool:
+        """Whether a charge switches on charging from the grid, which no timer switches off."""
+
+    @property
     def has_own_programme(self) -> bool:
         """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
 
     @property
     def fixed_timeout_s(self) -> float:
         """For how long the device is known to run on after a command, whatever its `hold_s`; else 0."""
+
+    def allow_grid_charging(self, is_allowed: bool) -> None:
+        """With `has_grid_switch`: say whether later commands may switch it on. At first they may."""
 
     async def limit_solar(self, limit_kw: float, fallback_kw: float, hold_s: float) -> None:
         """Let the panels give at most `limit_kw` for `hold_s`, and `fallback_kw` after that."""

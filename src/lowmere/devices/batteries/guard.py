@@ -20,6 +20,18 @@ PATIENCE_S = 10.0  # for which a caller waits
 ABANDON_S = 30.0  # after which a command that is still in flight is taken for lost
 SHORTEST_HOLD_S = 1
 IDLE_KW = 0.5
+# What a driver may say of its devices, and what holds if it says nothing. `ReservingDriver` explains most.
+TRAITS: dict[str, bool | float] = {
+    "can_curtail": False,
+    "lacks_solar_timer": False,
+    "limits_discharge": False,
+    "has_own_programme": False,
+    "has_grid_switch": False,
+    "fixed_timeout_s": 0.0,
+    "has_outside_watchdog": False,  # Something between the driver and the battery ends its commands.
+    "has_undated_meter": False,  # Its readings may have been delayed unseen.
+    "reads_solar": True,  # or is told that there is none
+}
 
 T = TypeVar("T")
 
@@ -34,12 +46,7 @@ class GuardedDriver:
 
     def __init__(self, driver: Any, shadow: bool, clock: Clock, overrun_s: float = 0.0) -> None:
         self._driver, self._shadow, self._clock = driver, shadow, clock
-        self.fixed_timeout_s = float(getattr(driver, "fixed_timeout_s", 0.0))
         self._longest_timeout_s = max(self.fixed_timeout_s, USUAL_TIMEOUT_S + overrun_s if overrun_s else 0.0)
-        self.can_curtail = bool(getattr(driver, "can_curtail", False))
-        self.has_outside_watchdog = bool(getattr(driver, "has_outside_watchdog", False))
-        self.has_undated_meter = bool(getattr(driver, "has_undated_meter", False))
-        self.reads_solar = bool(getattr(driver, "reads_solar", True))
         self._confirmed: tuple[float, float] | None = 0.0, 0.0  # the setpoint and its hold; None in doubt
         self._flight: asyncio.Future[None] | None = None  # the last command or stop
         self._sent_s = -math.inf  # the uptime at which that began
@@ -48,16 +55,18 @@ class GuardedDriver:
         self._silence_s = 0.0  # that would end every power that the device may still hold
         self._ran_in_doubt = False  # whether the last reading, taken in doubt, failed to show it idle
         self._silent_until_s = -math.inf
+        self._solar_fallback_kw: float | None = None  # of the last limit on solar
 
-    @property
-    def lacks_solar_timer(self) -> bool:
-        """Whether the solar inverter can't go to its fallback by itself, and so is always held there."""
-        return bool(getattr(self._driver, "lacks_solar_timer", False))
+    def __getattr__(self, name: str) -> Any:
+        """The driver's traits, such as `can_curtail`. Some change once it has reached its device."""
+        if name not in TRAITS:
+            raise AttributeError(name)
+        return type(TRAITS[name])(getattr(self._driver, name, TRAITS[name]))
 
-    @property
-    def has_own_programme(self) -> bool:
-        """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
-        return bool(getattr(self._driver, "has_own_programme", False))
+    def allow_grid_charging(self, is_allowed: bool) -> None:
+        """Say whether later commands may switch on charging from the grid."""
+        if self.has_grid_switch:
+            self._driver.allow_grid_charging(is_allowed)
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -104,14 +113,22 @@ class GuardedDriver:
             raise OSError("the [driver] table sets up no way to curtail it")
         if not self._shadow:
             self._keep_silent()
+            self._solar_fallback_kw = fallback_kw
             await _in_time(self._driver.limit_solar(limit_kw, fallback_kw, hold_s))
 
     async def close(self) -> None:
-        """Stop the battery, if it was commanded, and hang up. The zero must not overtake a command."""
-        if self._flight:
+        """Stop the battery, if it was commanded, leave the solar at its fallback, and hang up."""
+        flight, self._flight = self._flight, None
+        if flight:  # The zero must not overtake a command.
             with suppress(Exception):
-                await _in_time(self._flight)
-            self._flight = None
+                await _in_time(flight)
+        if (fallback_kw := self._solar_fallback_kw) is not None:
+            if flight:  # First, since a hybrid's limit allows for its discharge.
+                with suppress(Exception):
+                    await _in_time(stop_battery(self._driver))
+            with suppress(Exception):  # It may be asleep. Its last limit was safe to leave.
+                await self.limit_solar(fallback_kw, fallback_kw, USUAL_TIMEOUT_S)
+            self._solar_fallback_kw = None
         await _in_time(self._driver.close())
 
     async def _send(self, command: tuple[float, float] | None) -> None:

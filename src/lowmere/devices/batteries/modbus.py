@@ -1,157 +1,45 @@
-"""Any battery on Modbus TCP, from a profile: a TOML file that lists its registers.
-
-docs/how-to/adding-a-modbus-device.md describes the file. Lowmere's own profiles are in profiles/.
-"""
+"""Any battery on Modbus TCP, by the registers that its profile lists."""
 
 import asyncio
+import itertools
 import math
+from collections.abc import Iterable
 from contextlib import suppress
-from pathlib import Path
-from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
-from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.grid.samples import NIGHT_DRAW_KW, DeviceSample
-from lowmere.core.grid.site import MAX_TIMEOUT_S, UNSTATED_KW, Site
+from lowmere.core.grid.site import MAX_TIMEOUT_S
 from lowmere.devices.batteries import DriverContext, DriverFactory
-from lowmere.devices.config import Host, ModbusUnit, NoSolar, Port
-from lowmere.devices.modbus import ModbusClient, NoAnswer, NoConnection, Refused
-from lowmere.devices.registers import (
-    Address,
-    NoValue,
-    NumberType,
-    Table,
-    WordOrder,
-    largest,
-    number_in,
-    size_of,
-    words_for,
+from lowmere.devices.batteries.modbus_profile import (
+    PROFILES,
+    Reading,
+    Register,
+    Write,
+    check_range,
+    read_profile,
 )
+from lowmere.devices.config import Host, ModbusUnit, NoSolar, Port
+from lowmere.devices.modbus import (
+    READ_BACK_GAP_S,
+    READ_BACK_S,
+    Busy,
+    ModbusClient,
+    NoAnswer,
+    NoConnection,
+    Refused,
+)
+from lowmere.devices.registers import NoValue, number_in, size_of, words_for
 from lowmere.devices.units import stored_kwh
-from lowmere.runtime.config import BadConfig, read_config
+from lowmere.runtime.config import BadConfig
 
-PROFILES = Path(__file__).with_name("profiles")
-_POWERS = ("power", "charge_power", "discharge_power")
+__all__ = ["KIND", "PROFILES", "ModbusConfig", "ModbusDriver", "read_profile"]
+
 _ROUNDING_KW = 1.0  # by which a device may change a power that it is given
 _LAST_ZERO_S = 60  # for which a clean stop holds the battery idle
-
-
-class Register(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """Where a number is."""
-
-    address: Address
-    type: NumberType
-    unit: ModbusUnit | None = None  # by default the [driver] table's
-
-
-class Reading(Register, frozen=True):
-    """A number that is read. A figure is the sum of one or more."""
-
-    scale: float  # kW, or percent, for each 1 in the register; negative if the device counts the other way
-    table: Table = "holding"
-    exponent_address: Address | None = None  # of a power of ten that it is multiplied by, as in SunSpec
-    no_value_is_zero: bool = False  # for a power that the device gives as "no value" while it is in standby
-
-    def __post_init__(self) -> None:
-        _check_scale(self.scale)
-        if (
-            self.exponent_address is not None
-            and not size_of(self.type) <= self.exponent_address - self.address <= 100
-        ):
-            raise ValueError("`exponent_address` must follow the number, by 100 registers at most")
-
-
-class Reserve(Register, frozen=True):
-    """The holding register of the charge below which the device does not discharge."""
-
-    scale: Annotated[float, Meta(ge=1e-6, le=100)]  # percent for each 1 in the register
-    function: Literal[6, 16] = 16
-
-    def __post_init__(self) -> None:
-        _check_function(self.function, self.type)
-
-
-class ByDirection(Struct, frozen=True, forbid_unknown_fields=True):
-    """The values of a register that selects the battery's mode."""
-
-    charge: float
-    discharge: float
-    idle: float
-
-
-class Write(Register, frozen=True):
-    """One step of a command."""
-
-    value: Literal["power", "charge_power", "discharge_power", "hold_s"] | float | ByDirection
-    scale: float | None = None  # kW, or seconds, for each 1 in the register
-    function: Literal[6, 16] = 16  # Modbus's "write single register", or "write multiple registers"
-    is_setting: bool = False  # It may be kept in flash, so it is read first, and written only if it differs.
-
-    def __post_init__(self) -> None:
-        if (self.scale is None) == isinstance(self.value, str):
-            raise ValueError("`scale` must be given for a power or `hold_s`, and only for those")
-        if self.scale is not None:
-            _check_scale(self.scale)
-        _check_function(self.function, self.type)
-
-    @property
-    def stops(self) -> bool:
-        """Whether its value for 0 kW can only slow the battery. Any other might restart an old power."""
-        if isinstance(value := self.value, ByDirection):
-            return value.idle not in (value.charge, value.discharge)
-        return value in _POWERS
-
-    def number(self, battery_kw: float, hold_s: int) -> float:
-        """What is written, for a command."""
-        if isinstance(value := self.value, ByDirection):
-            return value.charge if battery_kw > 0 else value.discharge if battery_kw < 0 else value.idle
-        if isinstance(value, str) and self.scale:
-            powers = zip(_POWERS, (battery_kw, max(battery_kw, 0), max(-battery_kw, 0)), strict=True)
-            number = dict(powers, hold_s=hold_s)[value] / self.scale
-            # Rounded down, a short time might be written as 0, which to many devices means for ever.
-            return math.ceil(number) if value == "hold_s" else number
-        return float(value)
-
-
-Figure = Annotated[list[Reading], Meta(min_length=1)]
-
-
-class Profile(Struct, frozen=True, forbid_unknown_fields=True):
-    """A kind of device, described by its registers."""
-
-    name: str
-    tried_on_hardware: bool
-    grid: Figure  # kW; import is positive
-    battery: Figure  # kW; charging is positive
-    stored: Figure  # percent
-    command: list[Write]  # in the order in which they are written
-    solar: list[Reading] = []
-    reserve: Reserve | None = None
-    word_order: WordOrder = "big"
-    # After how long the device stops by itself, if that is fixed and no step writes `hold_s`.
-    watchdog_s: Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)] | None = None
-    # On, the feeder keeps no room for this battery's full power while its farm is absent. Off by default,
-    # since many devices return to their own programme. Turn it on if the device holds 0 kW after its timeout.
-    # See journal/decisions/batteries-with-their-own-programme.md.
-    idles_after_timeout: bool = False
-
-    def __post_init__(self) -> None:
-        values = [step.value for step in self.command]
-        if not any(power in values for power in _POWERS):
-            raise ValueError(f"no `command` has the `value` {' or '.join(map(repr, _POWERS))}")
-        if "hold_s" not in values and not self.watchdog_s:
-            raise ValueError(
-                "nothing stops the battery if the controller dies: add a `command` with the `value` "
-                "'hold_s', or give the device's own `watchdog_s`"
-            )
-
-    @property
-    def timeout_s(self) -> float:
-        """For how long the device may run on after a command; 0 if it counts that command's own seconds."""
-        steps_s = (abs(step.scale or 0) for step in self.command if step.value == "hold_s")
-        set_s = [0 if step_s <= 1 else math.ceil(COMMAND_TIMEOUT_S / step_s) * step_s for step_s in steps_s]
-        return min([*set_s, self.watchdog_s or math.inf])
+# A meter that is a unit of its own is looked for where Victron numbers its meters first, a few in each read.
+_USUAL_METER_UNIT, _UNITS_PER_READ = 30, 24
+_METER_UNITS = (*range(_USUAL_METER_UNIT, 248), *range(1, _USUAL_METER_UNIT))
 
 
 class ModbusConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -178,14 +66,17 @@ class ModbusDriver:
                 f"battery would charge on for {self.fixed_timeout_s:g} s if the controller died (going live "
                 f"needs a timeout of {MAX_TIMEOUT_S} s or less)"
             )
-        _check_range(config.profile, self._profile, farm.site)
+        check_range(config.profile, self._profile, farm.site)
         self._battery_kwh, self._client = farm.site.battery.kwh, ModbusClient(config.host, config.port)
         self._commanded, self.reads_solar = False, bool(config.solar or self._profile.solar)
         self.has_own_programme = not self._profile.idles_after_timeout
         self._told_kw = 0.0, 0.0  # the last two setpoints
-        self._stopping_modes = [
-            step for step in self._profile.command if step.stops and step.value not in _POWERS
-        ]
+        self._stop = self._profile.stop_writes
+        self._stopped: set[Write] = set()  # those of them that the device has taken since the last command
+        self._switches = {step.address for step in self._profile.command if step.is_grid_switch}
+        self.has_grid_switch = self.has_own_programme and bool(self._switches)
+        self._may_charge_from_grid = True
+        self._meter_unit, self._units_to_try = _USUAL_METER_UNIT, itertools.cycle(_METER_UNITS)
         self._modbus_lock = asyncio.Lock()
 
     async def read(self) -> DeviceSample:
@@ -219,6 +110,9 @@ class ModbusDriver:
                 solar_kw = 0.0 if is_night else solar_kw
             grid_kw = await figure("grid", profile.grid)
             battery_kw = await figure("battery", profile.battery)
+            if not math.isnan(grid_kw) and (why := await self._why_meter_is_lost()):
+                troubles.append(f"no grid reading: {why}")
+                grid_kw = math.nan
             percent = await figure("stored", profile.stored)
         kwh = stored_kwh(round(percent, 6), "%", self._battery_kwh)
         if math.isnan(kwh) and not math.isnan(percent):
@@ -230,25 +124,32 @@ class ModbusDriver:
         self._commanded = True
         async with self._modbus_lock:
             await self._confirm_last_change()
-            self._told_kw = self._told_kw[1], battery_kw
+            self._told_kw, self._stopped = (self._told_kw[1], battery_kw), set()
             for step in self._profile.command:
-                await self._write(step, step.number(battery_kw, math.ceil(hold_s)), step.is_setting)
+                is_off = step.is_grid_switch and self.has_grid_switch and not self._may_charge_from_grid
+                kw = min(battery_kw, 0.0) if is_off else battery_kw
+                await self._write(step, step.number(kw, math.ceil(hold_s)), step.is_setting)
+
+    def allow_grid_charging(self, is_allowed: bool) -> None:
+        """Say whether later commands may switch on charging from the grid."""
+        self._may_charge_from_grid = is_allowed
 
     async def stop_battery(self) -> None:
-        """Write a command of 0 kW, without its timeout. Each zero is tried, even if one before it fails."""
+        """Write the profile's stop. Each write is tried, even if one before it fails."""
         self._commanded = True
         errors: list[OSError] = []
-        is_enabling = True  # A constant before the powers switches remote control on, which a restart undoes.
         async with self._modbus_lock:
-            for step in self._profile.command:
-                is_enabling &= step.value not in _POWERS
-                may_restart = not step.stops and bool(errors or isinstance(step.value, ByDirection))
-                if step.value == "hold_s" or may_restart:
+            for step in self._stop:
+                if errors and step.needs_earlier:
                     continue
                 try:
-                    may_be_held = not errors and (step.is_setting or (is_enabling and not step.stops))
+                    # Writing a zero again may renew the timer of a power that another register has kept.
+                    may_be_held = step in self._stopped or (step.is_setting and not errors)
                     if not (may_be_held and await self._shown(step) == step.number(0, 0)):
                         await self._write(step, step.number(0, 0), is_read_first=False)
+                        if step.address in self._switches:
+                            await self._confirm_setting(step, step.number(0, 0))
+                    self._stopped.add(step)
                 except OSError as error:
                     errors.append(error)
             if errors:
@@ -304,10 +205,44 @@ class ModbusDriver:
         try:
             words = words_for(number, step.type, self._profile.word_order)
             unit = self._unit(step)
-            if not (is_read_first and await self._client.read(unit, step.address, len(words)) == words):
-                await self._client.write(unit, step.address, words, step.function)
+            if is_read_first and await self._client.read(unit, step.address, len(words)) == words:
+                return
+            await self._client.write(unit, step.address, words, step.function)
         except OSError as error:
             raise self._explained(step, error) from None
+        if is_read_first and not step.is_power:  # A device may round a power, and its own figure shows that.
+            await self._confirm_setting(step, number)
+
+    async def _confirm_setting(self, step: Write, number: float) -> None:
+        """Raise OSError if the device acknowledged a setting, such as its timeout, and shows another."""
+        for _ in range(round(READ_BACK_S / READ_BACK_GAP_S)):
+            if (held := await self._shown(step)) is None or abs(held - number) < 1:
+                return
+            await asyncio.sleep(READ_BACK_GAP_S)
+        raise self._explained(step, OSError(f"keeps {held:g} at address {step.address}, and not {number:g}"))
+
+    async def _why_meter_is_lost(self) -> str:
+        """Empty unless the profile's `grid_status` says so. The device may then make the figure up."""
+        if not (status := self._profile.grid_status):
+            return ""
+        units: Iterable[int] = [self._unit(status)]
+        if status.is_at_any_unit:
+            units = itertools.chain([self._meter_unit], itertools.islice(self._units_to_try, _UNITS_PER_READ))
+        why = f"has a grid meter at no unit that was tried, by address {status.address}"
+        for unit in units:
+            try:
+                value = await self._measure(
+                    Reading(address=status.address, type=status.type, unit=unit, scale=1)
+                )
+            except OSError as error:
+                if status.is_at_any_unit and isinstance(error, Refused | Busy):
+                    continue
+                return str(self._explained(status, error))
+            if status.sound in (None, value):
+                self._meter_unit = unit
+                return ""
+            why = f"has lost its grid meter: address {status.address} holds {value:g}"
+        return str(self._explained(status, OSError(why)))
 
     async def _shown(self, step: Write) -> float | None:
         """What a step's register holds; None if it can't be read."""
@@ -318,20 +253,21 @@ class ModbusDriver:
     async def _confirm_last_change(self) -> None:
         """Raise OSError if the device acknowledged a lower power, and a turn later still shows the old."""
         was_kw, now_kw = self._told_kw
-        is_lowered = was_kw * (was_kw - now_kw) > 0 and (was_kw * now_kw > 0 or not self._stopping_modes)
+        has_mode = any(step.is_mode for step in self._stop)
+        is_lowered = was_kw * (was_kw - now_kw) > 0 and (was_kw * now_kw > 0 or not has_mode)
         for step in self._profile.command if is_lowered else ():
             was, now = step.number(was_kw, 0), step.number(now_kw, 0)
-            is_plain = step.value in _POWERS and was and abs((was - now) * (step.scale or 0)) > _ROUNDING_KW
+            is_plain = step.is_power and was and abs((was - now) * (step.scale or 0)) > _ROUNDING_KW
             if is_plain and (held := await self._shown(step)) and abs(held - was) < min(abs(held - now), 1):
                 raise self._explained(step, OSError(f"keeps an old power at address {step.address}"))
 
     async def _confirm_zeros(self) -> None:
         """Raise OSError if the device shows a power that it has just been told to clear."""
-        for step in self._stopping_modes:
-            if await self._shown(step) == step.number(0, 0):
+        for write in self._stop:
+            if write.is_mode and await self._shown(write) == write.number(0, 0):
                 return
         for step in self._profile.command:
-            if not (step.value in _POWERS and (held := await self._shown(step))):
+            if not (step.is_power and (held := await self._shown(step))):
                 continue
             # Some registers never show a 0. So only a power that we may have written counts.
             slack = _ROUNDING_KW / abs(step.scale or 1)
@@ -343,53 +279,8 @@ class ModbusDriver:
 
     def _explained(self, register: Register, error: OSError) -> OSError:
         device = f"the device at {self._config.host}:{self._config.port}, unit {self._unit(register)},"
-        return OSError(f"{device} {error}" + f", for address {register.address}" * isinstance(error, Refused))
-
-
-def profile_path(name: str, folder: Path) -> Path:
-    """The path of a profile that comes with Lowmere, or of a file from `folder`. Raises BadConfig."""
-    included = {path.stem: path for path in PROFILES.glob("*.toml")}
-    if name not in included and not name.endswith(".toml"):
-        choices = ", ".join(sorted(included))
-        raise BadConfig(f"`driver.profile` is {name!r}, but must be a .toml file, or one of {choices}")
-    return included.get(name, folder / name)
-
-
-def read_profile(name: str, folder: Path) -> Profile:
-    """The profile that `profile_path` finds. Raises BadConfig."""
-    path = profile_path(name, folder)
-    try:
-        return read_config(path, Profile)
-    except BadConfig as error:
-        raise BadConfig(f"`driver.profile`: {error}") from None
-
-
-def _check_range(name: str, profile: Profile, site: Site) -> None:
-    """Raise BadConfig for a farm whose power would overflow the registers, and so wrap to a wrong figure."""
-    stated_kw = [kw for kw in (site.share_kw, site.import_kw, site.export_kw) if kw < UNSTATED_KW]
-    for key, readings, needed_kw in (
-        ("grid", profile.grid, max(stated_kw, default=0)),
-        ("battery", profile.battery, site.battery.kw),
-    ):
-        most_kw = max(
-            sum(largest(each.type) * abs(each.scale) for each in readings if each.scale * way > 0)
-            for way in (1, -1)
-        )
-        if needed_kw > most_kw and all(each.exponent_address is None for each in readings):
-            raise BadConfig(
-                f"`driver.profile`: the `{key}` registers of {name} end at {most_kw:.1f} kW, and this farm "
-                f"can reach {needed_kw:g}; use a copy of the profile with wider registers"
-            )
-
-
-def _check_function(function: int, kind: NumberType) -> None:
-    if function == 6 and size_of(kind) > 1:
-        raise ValueError(f"`function` 6 writes one register, which can't hold a {kind}")
-
-
-def _check_scale(scale: float) -> None:
-    if not (scale and math.isfinite(scale)):
-        raise ValueError(f"`scale` is {scale}, but must be a finite number other than 0")
+        where = f", for address {register.address}" * isinstance(error, Refused | Busy)
+        return OSError(f"{device} {error}{where}")
 
 
 KIND = DriverFactory(ModbusConfig, ModbusDriver)

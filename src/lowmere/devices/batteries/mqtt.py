@@ -69,6 +69,7 @@ class _Figure:
     def __init__(self, name: str, source: TopicSource, stale_s: float) -> None:
         self.name, self.source, self._stale_s = name, source, stale_s
         self._time_path, self._ages = getattr(source, "time_path", ""), StampedAges()
+        self.is_sent_on_change = stale_s == math.inf
         self.forget()
 
     def forget(self) -> None:
@@ -131,6 +132,7 @@ class MqttDriver:
         if config.solar_limit and config.solar_limit.topic in {*self._topics, config.setpoint.topic}:
             raise BadConfig("`driver.solar_limit.topic` must differ from the other topics")
         self.can_curtail = config.solar_limit is not None
+        self.lacks_solar_timer = bool(config.solar_limit and not config.solar_limit.lapses)
         self.has_undated_meter = not config.grid.time_path
         self._home = None
         if config.home_assistant and not farm.shadow:
@@ -270,14 +272,15 @@ class MqttDriver:
             await client.subscribe([(topic, 0) for topic in (*self._topics, *birth)])
             await self._announce(client)
             self._client, self._is_backed_up = client, False
+            self._reserve_sent = None  # A report of a change may have been lost while the broker was away.
             self._tried.set()
             async for message in client.messages:
                 await self._hear(client, message)
         finally:
             self._client, self._last_error = None, "it was lost"
             for figure in self._figures.values():
-                # A broker may lose what it retained, and an idle battery's charge would not be sent again.
-                if figure.name != "stored" or self._config.stored.stale_s:
+                # A broker may lose what it retained, and a figure that is sent on change won't come again.
+                if not figure.is_sent_on_change:
                     figure.forget()
             if not self._farm.shadow:  # A polite goodbye cancels the will, so we send it ourselves.
                 with suppress(MqttError):

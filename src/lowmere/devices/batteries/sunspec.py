@@ -94,18 +94,29 @@ class SunSpecDriver:
         self._solar = solar and Device("solar inverter", *self._unit_at(solar))
         self._commanded = False
         wanted = RateLimits.NUMBER if config.hybrid else config.control_model
+        self._rate_limits = RateLimits(self._battery, farm.clock, config.has_watchdog)
         controls: list[PowerSetpoint | RateLimits] = [
             PowerSetpoint(self._battery, farm.clock),
-            RateLimits(self._battery, farm.clock, config.has_watchdog),
+            self._rate_limits,
         ]
         self._controls = [each for each in controls if wanted in (None, each.NUMBER)]
-        self.can_curtail, self._charging_kw = config.curtail, 0.0
+        self.can_curtail, self.limits_discharge = config.curtail, config.curtail and not solar
+        self._battery_kw = self._solar_kw = 0.0  # as last commanded, and as last read
         self.lacks_solar_timer = True  # until it has shown one
         # Model 124's switch for charging from the grid has no timeout. Assumed until model 704 is found.
         self.has_own_programme = wanted != PowerSetpoint.NUMBER
         self._modbus_lock = asyncio.Lock()
         self._solar_silence = ""  # why the solar inverter gave no answer, until it gives one
         self._waking: asyncio.Task[None] | None = None  # a request to it meanwhile
+
+    @property
+    def has_grid_switch(self) -> bool:
+        """Whether it is run through model 124."""
+        return self.has_own_programme
+
+    def allow_grid_charging(self, is_allowed: bool) -> None:
+        """Say whether later commands may set model 124's `ChaGriSet`."""
+        self._rate_limits.may_charge_from_grid = is_allowed
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -141,6 +152,7 @@ class SunSpecDriver:
         solar_kw = 0.0 if self._config.solar == "none" else solar_w / 1e3
         if hybrid:  # Its panels gave what the battery did not. At night that is the inverter's loss.
             solar_kw = (solar_kw if self._solar else 0.0) + max(out_w + charging_w, 0.0) / 1e3
+        self._solar_kw = 0.0 if math.isnan(solar_kw) else solar_kw
         return DeviceSample(grid_w / 1e3, solar_kw, charging_w / 1e3, kwh, "; ".join(troubles.values()))
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
@@ -148,9 +160,9 @@ class SunSpecDriver:
         self._commanded, ends_s = True, self._clock.uptime_s() + hold_s
         async with self._modbus_lock:
             try:
-                self._charging_kw = 0.0
+                self._battery_kw = 0.0
                 await (await self._control()).run(battery_kw * 1e3, ends_s)
-                self._charging_kw = max(battery_kw, 0.0)
+                self._battery_kw = battery_kw
             except OSError as error:
                 for control in self._controls:
                     control.is_proved = False  # It may be restarting, with new firmware.
@@ -160,7 +172,7 @@ class SunSpecDriver:
         """Hold the battery at 0 W, and read that back."""
         async with self._modbus_lock:
             try:
-                self._charging_kw = 0.0
+                self._battery_kw = 0.0
                 await (await self._control()).stop()
             except OSError as error:
                 raise OSError(f"{self._battery.name} {error}") from None
@@ -189,12 +201,15 @@ class SunSpecDriver:
         inverter = self._solar or self._battery
         if self._solar_silence:
             raise OSError(f"{inverter.name} {self._solar_silence}")
-        if not self._solar:  # A hybrid limits what is left after its battery has charged.
-            limit_kw = max(limit_kw - self._charging_kw, 0.0)
+        untimed_kw = fallback_kw
+        if not self._solar:  # A hybrid limits its whole output: its panels', less what its battery takes.
+            limit_kw = max(limit_kw - self._battery_kw, 0.0)
+            # The controller asks for discharge beyond the fallback only if a limit on import needs it.
+            untimed_kw = max(fallback_kw, min(self._solar_kw, fallback_kw) - self._battery_kw)
         async with self._modbus_lock:
             try:
                 self.lacks_solar_timer = not await OutputLimit(inverter, self._clock).set(
-                    limit_kw * 1e3, fallback_kw * 1e3, math.ceil(hold_s)
+                    limit_kw * 1e3, fallback_kw * 1e3, untimed_kw * 1e3, math.ceil(hold_s)
                 )
             except OSError as error:
                 raise OSError(f"{inverter.name} {error}") from None

@@ -6,10 +6,9 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from lowmere.devices import sunspec as models
-from lowmere.devices.modbus import Device, Refused
+from lowmere.devices.modbus import READ_BACK_GAP_S, READ_BACK_S, Device, Refused
 from lowmere.runtime.clock import Clock
 
-_READ_BACK_S, _READ_BACK_GAP_S = 1.5, 0.25  # A device may take a moment to show what it was told.
 _PROOF_W, _PROOF_S = 10.0, 2  # a setpoint that does no harm if it never reverts, and its timer
 _PROOF_RETRY_S = 60.0
 # When the timer runs out, control stays on, at 0 W. Left to its own programme, a battery might charge.
@@ -35,14 +34,14 @@ class _Model:
         return await self._device.model(self.NUMBER, up_to=self.LAST)
 
     async def _shows(self, is_right: Callable[[list[int]], bool], within_s: float) -> bool:
-        for _ in range(round(within_s / _READ_BACK_GAP_S)):
+        for _ in range(round(within_s / READ_BACK_GAP_S)):
             if is_right(await self._registers()):
                 return True
-            await asyncio.sleep(_READ_BACK_GAP_S)
+            await asyncio.sleep(READ_BACK_GAP_S)
         return False
 
     async def _confirm(self, points: dict[models.Point, float], complaint: str) -> None:
-        if not await self._shows(lambda now: _holds(now, points), _READ_BACK_S):
+        if not await self._shows(lambda now: _holds(now, points), READ_BACK_S):
             raise OSError(complaint)
 
 
@@ -77,7 +76,7 @@ class PowerSetpoint(_Model):
         await self._device.write(controls, {models.REVERT_W: 0})
         await self._set(controls, 0, _PROOF_S)
         await self._set(controls, max(_PROOF_W, models.SETPOINT_W.scale(controls)), _PROOF_S)
-        if not await self._shows(lambda now: _holds(now, _setpoint_points(0)), _PROOF_S + _READ_BACK_S):
+        if not await self._shows(lambda now: _holds(now, _setpoint_points(0)), _PROOF_S + READ_BACK_S):
             self._next_proof_s = self._clock.uptime_s() + _PROOF_RETRY_S
             raise OSError(complaint)
         self.is_proved = True
@@ -86,7 +85,7 @@ class PowerSetpoint(_Model):
         """Write the timer and then the setpoint, and read both back. Either write may restart the timer."""
         await self._device.write(controls, {models.ENABLED_AFTER_REVERT: 1, models.REVERT_AFTER_S: hold_s})
         await self._device.write(controls, points := _setpoint_points(setpoint_w))
-        if not await self._shows(lambda now: _is_armed(now, hold_s) and _holds(now, points), _READ_BACK_S):
+        if not await self._shows(lambda now: _is_armed(now, hold_s) and _holds(now, points), READ_BACK_S):
             is_armed = _is_armed(await self._registers(), hold_s)
             raise OSError(
                 "does not keep its setpoint"
@@ -111,7 +110,7 @@ class RateLimits(_Model):
 
     def __init__(self, device: Device, clock: Clock, has_watchdog: bool) -> None:
         super().__init__(device, clock)
-        self._has_watchdog = has_watchdog
+        self._has_watchdog, self.may_charge_from_grid = has_watchdog, True
 
     async def run(self, charging_w: float, ends_s: float) -> None:
         """See the timeout work, with the battery idle, and only then write the limits."""
@@ -133,8 +132,13 @@ class RateLimits(_Model):
         await self._confirm(limits | timeout | _BOTH_LIMITS, "does not keep its setpoint")
 
     async def stop(self) -> None:
-        """Hold the battery at 0 W, until the timeout."""
-        await self._limit(await self._registers(), 0)
+        """Hold the battery at 0 W, until the timeout. Charging from the grid goes off even if that fails."""
+        storage = await self._registers()
+        try:
+            await self._limit(storage, 0)
+        except OSError:
+            await self._switch_grid_charging(await self._registers(), False)
+            raise
 
     async def _prove_timeout(self, storage: list[int]) -> None:
         """Let idle limits run out. Nothing is read meanwhile, since any request restarts some timers."""
@@ -142,7 +146,7 @@ class RateLimits(_Model):
             await self._device.write(storage, {models.LIMITS_TIMEOUT_S: _PROOF_S})
             idle = await self._limit(storage, 0) | _BOTH_LIMITS
             await self._confirm(idle, "does not keep its setpoint")
-            await asyncio.sleep(_PROOF_S + _READ_BACK_S)
+            await asyncio.sleep(_PROOF_S + READ_BACK_S)
             self.is_proved = not _holds(await self._registers(), idle)
             self._next_proof_s = -math.inf if self.is_proved else self._clock.uptime_s() + _PROOF_RETRY_S
         if not self.is_proved:
@@ -154,43 +158,71 @@ class RateLimits(_Model):
         await self._device.write(storage, limits)
         await self._confirm(limits, "does not keep its setpoint")
         await self._device.write(storage, _BOTH_LIMITS)
-        if percent > 0 and models.CHARGES_FROM_GRID.value(storage) == 0:
-            await self._device.write(storage, {models.CHARGES_FROM_GRID: 1})
-        elif percent <= 0 and models.CHARGES_FROM_GRID.value(storage) == 1:  # It outlasts the timeout.
-            with suppress(Refused):  # It may be read-only, and switched on by hand.
-                await self._device.write(storage, {models.CHARGES_FROM_GRID: 0})
+        await self._switch_grid_charging(storage, percent > 0 and self.may_charge_from_grid)
         return limits
+
+    async def _switch_grid_charging(self, storage: list[int], is_on: bool) -> None:
+        """`ChaGriSet` outlasts the timeout, so a device that acknowledges a 0 must also show it."""
+        if models.CHARGES_FROM_GRID.value(storage) != (not is_on):
+            return
+        switch = {models.CHARGES_FROM_GRID: float(is_on)}
+        if is_on:
+            await self._device.write(storage, switch)
+            return
+        with suppress(Refused):  # It may be read-only, and switched on by hand.
+            await self._device.write(storage, switch)
+            await self._confirm(switch, "does not switch off its charging from the grid (ChaGriSet)")
 
 
 class OutputLimit(_Model):
     """A limit on an inverter's output. It is above the fallback only while model 704's timer runs.
 
-    Model 123's timeout lifts the limit altogether, so it is switched off, and the fallback holds.
+    Model 123's timeout lifts the limit altogether. So it is used only while the fallback is no limit.
     """
 
     NUMBER, LAST = models.CONTROLS, models.OUTPUT_PERCENT
 
-    async def set(self, limit_w: float, fallback_w: float, hold_s: int) -> bool:
-        """Write the limit, and read it back. Returns whether a timer ends it."""
+    async def set(self, limit_w: float, fallback_w: float, untimed_w: float, hold_s: int) -> bool:
+        """Write the limit, and read it back. Returns whether a timer can end a limit at this fallback.
+
+        With no such timer, the limit is at most `untimed_w`.
+        """
         most_w = await self._device.measure(models.MOST_OUTPUT_W)
-        percent, fallback = (100 * w / most_w if w < most_w else 100.0 for w in (limit_w, fallback_w))
-        safe = min(percent, fallback)
+        percent, fallback, untimed = (
+            100 * w / most_w if w < most_w else 100.0 for w in (limit_w, fallback_w, untimed_w)
+        )
+        safe, lasting = min(percent, fallback), min(percent, untimed)
         if not await self.is_present():
-            old = await self._device.model(models.OLD_CONTROLS, models.OLD_OUTPUT_PERCENT)
-            timeout = {models.OLD_OUTPUT_TIMEOUT_S: 0.0} if models.OLD_OUTPUT_TIMEOUT_S.value(old) > 0 else {}
-            await self._keep(old, {models.OLD_OUTPUT_PERCENT: safe, **timeout, models.OLD_OUTPUT_LIMITED: 1})
-        elif math.isnan(left_s := models.OUTPUT_REVERT_LEFT_S.value(controls := await self._registers())):
-            await self._keep(controls, {models.OUTPUT_PERCENT: safe, models.OUTPUT_LIMITED: 1})
+            return await self._set_in_model_123(lasting, fallback == 100, hold_s)
+        if math.isnan(left_s := models.OUTPUT_REVERT_LEFT_S.value(controls := await self._registers())):
+            await self._keep(controls, {models.OUTPUT_PERCENT: lasting, models.OUTPUT_LIMITED: 1})
+            return False
+        if not left_s:
+            await self._lease(controls, safe, fallback, hold_s)
+        try:
+            await self._lease(controls, percent, fallback, hold_s)
+        except OSError:
+            await self._device.write(controls, {models.OUTPUT_LIMITED: 1, models.OUTPUT_PERCENT: safe})
+            raise
+        return True
+
+    async def _set_in_model_123(self, percent: float, may_lift: bool, hold_s: int) -> bool:
+        old = await self._device.model(models.OLD_CONTROLS, models.OLD_OUTPUT_PERCENT)
+        timeout_s = models.OLD_OUTPUT_TIMEOUT_S.value(old)
+        is_timed = may_lift and not math.isnan(timeout_s)
+        limit, switch = {models.OLD_OUTPUT_PERCENT: percent}, {models.OLD_OUTPUT_LIMITED: 1.0}
+        if is_timed and percent < 100:
+            timeout = {models.OLD_OUTPUT_TIMEOUT_S: float(hold_s)}
+            await self._keep(old, timeout)
+            await self._device.write(
+                old, switch
+            )  # This starts the timer, before there is a limit to outlast it.
+            await self._keep(old, limit | switch, renews=True)
         else:
-            if not left_s:
-                await self._lease(controls, safe, fallback, hold_s)
-            try:
-                await self._lease(controls, percent, fallback, hold_s)
-            except OSError:
-                await self._device.write(controls, {models.OUTPUT_LIMITED: 1, models.OUTPUT_PERCENT: safe})
-                raise
-            return True
-        return False
+            await self._keep(
+                old, limit | ({models.OLD_OUTPUT_TIMEOUT_S: 0.0} if timeout_s > 0 else {}) | switch
+            )
+        return is_timed
 
     async def _lease(self, controls: list[int], percent: float, fallback: float, hold_s: int) -> None:
         points = {
@@ -202,17 +234,17 @@ class OutputLimit(_Model):
         }
         await self._device.write(controls, points)
         if not await self._shows(
-            lambda now: _holds(now, points) and models.OUTPUT_REVERT_LEFT_S.value(now) > 0, _READ_BACK_S
+            lambda now: _holds(now, points) and models.OUTPUT_REVERT_LEFT_S.value(now) > 0, READ_BACK_S
         ):
             raise OSError("does not keep its output limit, or does not start its revert timer")
 
-    async def _keep(self, model: list[int], points: dict[models.Point, float]) -> None:
-        """Write a lasting limit, unless it is there already. The first point must reach furthest."""
-        if not _holds(model, points):
+    async def _keep(self, model: list[int], points: dict[models.Point, float], renews: bool = False) -> None:
+        """Write points in turn, unless they are there already and no timer needs renewing."""
+        if renews or not _holds(model, points):
             for point, value in points.items():
                 await self._device.write(model, {point: value})
-            await asyncio.sleep(_READ_BACK_GAP_S)
-            if not _holds(await self._device.model(model[0], next(iter(points))), points):
+            await asyncio.sleep(READ_BACK_GAP_S)
+            if not _holds(await self._device.model(model[0], max(points, key=lambda p: p.end)), points):
                 raise OSError("does not keep its output limit")
 
 
@@ -223,7 +255,7 @@ async def write_reserve(battery: Device, model: list[int], point: models.Point, 
     if not _holds(model, wanted):
         with suppress(Refused):  # It may be read-only, and set high enough by hand.
             await battery.write(model, wanted)
-            await asyncio.sleep(_READ_BACK_GAP_S)
+            await asyncio.sleep(READ_BACK_GAP_S)
         model = await battery.model(model[0], point)
     return point.value(model)
 

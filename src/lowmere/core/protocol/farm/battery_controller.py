@@ -39,6 +39,7 @@ from lowmere.core.protocol.farm.curtailment import (
 from lowmere.core.protocol.farm.forecasting import Forecaster
 from lowmere.core.protocol.farm.state import Clocks, SiteReading
 from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.farm.unattended import why_no_grid_charging
 from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver
 from lowmere.learning.forecaster import OwnFit
 from lowmere.learning.interface import Model
@@ -46,9 +47,6 @@ from lowmere.learning.model import ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
 SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
-# An inverter's fallback is under every cap that the farm has heard of, since its controller may stay stopped.
-# But one with no timer is always held at its fallback, so it goes by this interval's caps and the next's.
-UNTIMED_INTERVALS = 2
 _ALL_TIME = 0, 2**31
 
 
@@ -90,6 +88,9 @@ class BatteryController:
         self.scale = Scale.PROVED
         self.can_curtail = False  # whether the installer has set its solar inverter up to be limited
         self.lacks_solar_timer = False  # with which that inverter would go to its fallback by itself
+        self.limits_discharge = False  # The inverter is a hybrid, whose limit is on its whole output.
+        self.has_grid_switch = False  # with no timer, for charging from the grid
+        self.grid_charging_limit = ""  # that an unattended charge could pass, so that the switch stays off
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
         # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
@@ -201,7 +202,11 @@ class BatteryController:
         if heard and self.site.overrun_s:
             start = max(self._now_s / INTERVAL_S, self._during[0])
             inputs = inputs._replace(bounds=_with_room_to_run_on(inputs.bounds, self.site, heard, start))
-        if self.can_curtail and inputs.targets.export_price < 0 and not self.control_state["is_shadow"]:
+        if self.grid_charging_limit:
+            inputs = inputs._replace(bounds=_with_no_grid_charging(inputs.bounds))
+        # A limit that is set for a price must lapse by itself, or it would outlast a controller that dies.
+        can_lapse = self.can_curtail and not self.lacks_solar_timer
+        if can_lapse and inputs.targets.export_price < 0 and not self.control_state["is_shadow"]:
             inputs = inputs._replace(bounds=inputs.bounds._replace(export_costs=float(self.site.curtails)))
         if not (share := self._export_share()):
             return inputs
@@ -229,8 +234,8 @@ class BatteryController:
         self._during, self._now_s = (time_of_step(step), time_of_step(step + 1)), moment.now_s
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
-        if later := self._export_share(UNTIMED_INTERVALS if self.lacks_solar_timer else _ALL_TIME[1]):
-            command = command._replace(solar_fallback_kw=later.kw)
+        # The fallback is under every cap that the farm has heard of, since its controller may stay stopped.
+        command = command._replace(solar_fallback_kw=self.lowest_export_kw)
         if command.troubles or not sample.has_solar:
             self.control_state["price_leave_kw"] = math.inf
         limit_kw = float(self.control_state["solar_limit_kw"])
@@ -295,14 +300,22 @@ class BatteryController:
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
             demand_kw = demand_kw if demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
             self.observe(interval, SiteReading(demand_kw, solar_kw, sample.stored_kwh))
+            self.grid_charging_limit = self._why_no_grid_charging(moment, sample, interval)
             inputs = self.plan(moment, interval)
             if sample.solar_kw > AT_LIMIT * state["solar_limit_kw"]:
                 self._curtailed_in = interval
             if self._curtailed_in == interval:
                 load_kw = sample.demand_kw - sample.solar_kw
                 inputs = inputs._replace(bounds=_at_load(inputs.bounds, self._planned_load_kw, load_kw))
+        found = []
+        if self.limits_discharge and self.lacks_solar_timer and not state["is_shadow"]:
+            # A limit that is raised for a discharge would stay raised, so only a limit on import may do that.
+            unplanned = inputs.targets._replace(keep_kwh=math.inf, peak_limit_kw=math.inf)
+            turn(trial := copy_of(state), *given, inputs._replace(targets=unplanned), self.signal.held)
+            most_kw = max(self.lowest_export_kw - sample.solar_kw, -float(trial["setpoint_kw"]), 0.0)
+            found.append(Finding(Condition.OUTPUT_LIMITED, discharge_kw=most_kw))
         verdict = turn(state, *given, inputs, self.signal.held)
-        found = self.response.findings(float(state["setpoint_kw"]), self.site)
+        found += self.response.findings(float(state["setpoint_kw"]), self.site)
         # A verdict of 0 is SOUND.
         is_sound = not verdict and not math.isnan(self.history.at(interval)[0])
         if not (is_sound or verdict) and self.history.may_hide_load(interval):
@@ -320,6 +333,22 @@ class BatteryController:
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
         return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT), found
+
+    def _why_no_grid_charging(self, moment: Clocks, sample: Sample, interval: int) -> str:
+        if not self.has_grid_switch or self.control_state["is_shadow"]:
+            return ""
+        load_kw = max(float(self.history.week_before(interval).demand_kw.max()), sample.demand_kw)
+        active = self._limits.active_limits(moment)
+        return why_no_grid_charging(self.site, load_kw + self.unsteered_kw, active, interval)
+
+
+def _with_no_grid_charging(bounds: Bounds) -> Bounds:
+    """The bounds under which the battery stores only spare solar."""
+    return bounds._replace(
+        allowance_kw=min(bounds.allowance_kw, 0.0),
+        award_kw=min(bounds.award_kw, 0.0),
+        measured_kw=min(bounds.measured_kw, 0.0),
+    )
 
 
 def _under_own_limit(bounds: Bounds, spans: Iterable[CapSpan], start: float, end: float) -> Bounds:

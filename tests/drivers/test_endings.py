@@ -1,0 +1,186 @@
+"""However its controller ends, and in whatever state, every kind of device is left within every limit.
+
+A stop closes the driver. A kill does nothing more, as in a power cut. A hang comes after each write in turn,
+as the controller enters the state. A battery that has a programme of its own then charges all that it may.
+"""
+
+import itertools
+import math
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.core.control.grant import HeardSignal
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.limits.scales import CLOSED
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs
+from lowmere.devices.batteries import DriverContext, open_driver
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S
+from tests.devices.sunspec import HybridFarm
+from tests.drivers.faulty_devices import Curtailed, Gateway, SunSpec
+from tests.drivers.test_faults import DEVICES, listed_for
+from tests.farm.rig import NOW, SITE, Rig
+from tests.farm.test_signal import award
+from tests.open_bugs import still_open
+
+pytestmark = pytest.mark.slow
+
+BATTERIES = DEVICES | {"mqtt": partial(Gateway, "")}
+HAVE_GRID_SWITCHES = "huawei-luna", "124"
+INVERTERS = {
+    "704": partial(Curtailed, 704, "works"),
+    "704 with no timer": partial(Curtailed, 704, "missing"),
+    "123": partial(Curtailed, 123, "works"),
+    "mqtt": partial(Gateway, '{"power": $power, "fallback": $fallback, "expires_s": $expires_s}'),
+    "mqtt with no timer": partial(Gateway, '{"power": $power}'),
+}
+LATER_LIMIT_KW = 10.0
+
+
+async def booted(kind, site, folder, patch):
+    rig = Rig(folder, site=site)
+    device = kind(rig, patch, folder)
+    rig.driver = open_driver(device.table, DriverContext(site, folder, False, rig))
+    await rig.boot()
+    return device
+
+
+async def run(device, seconds, has_grants=False):
+    rig = device.rig
+    for _ in range(round(seconds / SAMPLE_S)):
+        if has_grants:
+            rig.program.loop.battery.signal.held = HeardSignal(rig.time_s, increment=1.0)
+        await rig.program.loop.turn()
+        rig.time_s += SAMPLE_S
+
+
+def revise(rig, **changes):
+    client = rig.program.round_client
+    client.hear(NewRoundInputs(replace(client.machine.limits.outlook, **changes), 2))
+
+
+def later_limit(direction, kw):
+    return (SiteLimit(((SITE.site_id, 1.0),), direction, ((NOW + 200, NOW + 204, kw),)),)
+
+
+async def each_ending(start, enter):
+    """Yields each ending's name, and a device whose controller ended so after `enter`."""
+    for ending in "stop", "kill":
+        await enter(device := await start())
+        if ending == "stop":
+            await device.rig.program.stop()
+        yield ending, device
+    for writes in range(1, 9):
+        (device := await start()).writes_left = writes
+        await enter(device)
+        yield f"hang after {writes} writes", device
+
+
+@pytest.mark.parametrize(
+    "state", ["idle", "discharging", "room for all", "a full evening", "a small connection", "a later limit"]
+)
+@pytest.mark.parametrize("name", BATTERIES)
+async def test_a_battery_is_left_within_every_limit(name, state, tmp_path, monkeypatch):
+    site, folders = listed_for(name), (tmp_path / str(count) for count in itertools.count())
+    site = replace(site, import_kw=60.0) if state == "a small connection" else site
+
+    async def start():
+        device = await booted(BATTERIES[name], site, next(folders), monkeypatch)
+        device.percent = 50
+        await run(device, 6)
+        return device
+
+    async def enter(device):
+        rig = device.rig
+        if state != "idle":
+            rig.publish(allowance=np.where((np.arange(DAY) == 72) & (state == "a full evening"), CLOSED, 0.2))
+        if state == "discharging":
+            device.load_kw = 45.0
+            rig.program.round_client.hear(FallBack(1))
+        elif state == "a later limit":
+            revise(rig, site_limits=later_limit("import", 65.0))
+        await run(device, 30)
+        if device.writes_left == math.inf:
+            is_held = state == "idle" or (name in HAVE_GRID_SWITCHES and state != "room for all")
+            assert np.sign(round(device.battery_kw)) == (-1 if state == "discharging" else not is_held)
+
+    async for ending, device in each_ending(start, enter):
+        assert ending != "stop" or device.battery_kw == 0
+        device.own_kw = site.battery.kw
+        device.rig.time_s += max(COMMAND_TIMEOUT_S, site.timeout_s or 0)
+        may_charge = state == "room for all" and name in HAVE_GRID_SWITCHES and ending != "stop"
+        assert 0 <= device.battery_kw <= site.battery.kw * may_charge, ending
+
+
+@pytest.mark.parametrize("state", ["no limit", "export costs", "a later cap", "export costs before a cap"])
+@pytest.mark.parametrize("name", INVERTERS)
+async def test_solar_is_left_at_its_fallback(name, state, tmp_path, monkeypatch):
+    folders, has_cap = (tmp_path / str(count) for count in itertools.count()), "cap" in state
+
+    async def start():
+        device = await booted(INVERTERS[name], SITE, next(folders), monkeypatch)
+        device.percent, device.load_kw = 100, 5.0
+        device.rig.publish()
+        award(device.rig, 2)
+        if has_cap:
+            revise(device.rig, site_limits=later_limit("export", LATER_LIMIT_KW))
+        await run(device, 9)
+        return device
+
+    async def enter(device):
+        if "costs" in state:
+            revise(device.rig, export_price=pack(np.full(3 * DAY, -0.1)))
+        await run(device, 36, has_grants=True)
+        can_lapse = "no timer" not in name and not (name == "123" and has_cap)
+        if device.writes_left == math.inf and can_lapse:
+            assert device.solar_kw == pytest.approx(5 if "costs" in state else device.sun_kw, abs=1)
+
+    async for ending, device in each_ending(start, enter):
+        device.rig.time_s += COMMAND_TIMEOUT_S * (ending != "stop")
+        least_kw, most_kw = (0.9 * LATER_LIMIT_KW, LATER_LIMIT_KW) if has_cap else (device.sun_kw,) * 2
+        assert least_kw <= device.solar_kw <= most_kw, ending
+
+
+class Hybrid(SunSpec):
+    """Panels and battery behind one inverter of 50 kW, with model 123's limit on its whole output."""
+
+    def __init__(self, rig, patch, folder):
+        super().__init__(HybridFarm, rig, patch, folder)
+        self.table = {key: value for key, value in self.table.items() if key != "solar"}
+        self.table |= {"curtail": True, "hybrid": {"charge_module": 3, "discharge_module": 4}}
+
+
+@pytest.mark.parametrize(("is_held_to_share", "discharge_kw"), [(False, 9.8), (True, 15)])
+async def test_a_hybrid_with_no_timer_discharges_beyond_its_fallback_only_to_keep_to_its_share(
+    is_held_to_share, discharge_kw, tmp_path, monkeypatch
+):
+    device = await discharging_hybrid(is_held_to_share, tmp_path, monkeypatch)
+    assert device.battery_kw == pytest.approx(-discharge_kw, abs=1) and not device.rig.program.loop.troubles
+    assert is_held_to_share or device.farm.most_output_kw <= LATER_LIMIT_KW
+    await device.rig.program.stop()
+    assert device.farm.most_output_kw <= LATER_LIMIT_KW
+
+
+@still_open("its limit has no timer, and is raised for the discharge that a limit on import needs")
+async def test_a_hybrid_with_no_timer_is_left_at_its_fallback_if_its_computer_fails_while_it_holds_its_share(
+    tmp_path, monkeypatch
+):
+    device = await discharging_hybrid(True, tmp_path, monkeypatch)
+    device.rig.time_s += COMMAND_TIMEOUT_S
+    assert device.farm.most_output_kw <= LATER_LIMIT_KW
+
+
+async def discharging_hybrid(is_held_to_share, folder, patch):
+    """It is night, and power is dear. The farm uses 45 kW, and has a share of 30."""
+    device = await booted(Hybrid, SITE, folder, patch)
+    device.percent, device.load_kw = 90, 45.0
+    device.rig.publish(prices=np.where(np.arange(DAY) < 8, 0.2 if is_held_to_share else 0.9, 0.3))
+    revise(device.rig, site_limits=later_limit("export", LATER_LIMIT_KW))
+    if is_held_to_share:
+        device.rig.program.round_client.hear(FallBack(1))
+    await run(device, 60)
+    return device
