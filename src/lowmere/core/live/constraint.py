@@ -60,6 +60,19 @@ class Constraint(NamedTuple):
         """The cap in force at this time, which may be 0. All of the live loop gets it here."""
         return self.steps_kw.get(int(at_s // CAP_STEP_S), self.caps_kw[slot_at(at_s)])
 
+    def steps(self, from_s: float, until_s: float) -> list[tuple[float, float]]:
+        """The seconds and the cap of each 5-minute step between these times."""
+        steps = []
+        while from_s < until_s:
+            end_s = min((from_s // CAP_STEP_S + 1) * CAP_STEP_S, until_s)
+            steps.append((end_s - from_s, self.cap_kw(from_s)))
+            from_s = end_s
+        return steps
+
+    def steps_ahead(self, now_s: float) -> list[tuple[float, float]]:
+        """The same for the rest of this interval."""
+        return self.steps(now_s, (now_s // INTERVAL_S + 1) * INTERVAL_S)
+
     def possible_in_a_gap(self, at_s: float) -> Bounded:
         """What this interval's unmeasured time counts at, beside the present cap. Its own may be another."""
         start_s, cap_kw = at_s - at_s % INTERVAL_S, self.cap_kw(at_s)

@@ -19,6 +19,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.interface import Measured
+from lowmere.core.live.interval_caps import IntervalCaps
 from lowmere.core.live.means import LONGEST_STEP_S, Flow, IntervalMeans, Intervals, LatestSums, last_hour
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.meters import RELEARN_S
@@ -49,6 +50,7 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
     # For how long every reading has been over the cap, and the mean heading over it; or else None.
     over_s: float | None = None
     heading_over_s: float | None = None
+    caps: IntervalCaps = field(default_factory=IntervalCaps)
 
     def __post_init__(self) -> None:
         self.read_s, self._latest, self._has_no_sum = -math.inf, LatestSums(), False
@@ -59,18 +61,36 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
             return 0.0
         return so_far_s + min(max(now_s - self.read_s, 0.0), SILENT_S)
 
-    def note(self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt) -> None:
-        """Take a reading."""
+    @property
+    def for_proof(self) -> Intervals:
+        """The means, each with the cap of its whole interval, and not just of the time that was measured."""
+        return {
+            interval: each._replace(cap_kw=self.caps.means_kw.get(interval, each.cap_kw))
+            if each.covered_s < INTERVAL_S - LONGEST_STEP_S / 2
+            else each
+            for interval, each in self.means.intervals.items()
+        }
+
+    def note(
+        self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt, age_s: float = 0.0
+    ) -> None:
+        """Take a reading that is so old. It counts in the mean of the time at which it was taken."""
         cap_kw, possible = constraint.cap_kw(now_s), constraint.possible_in_a_gap(now_s)
+        last_s = self.means.last_s
+        taken_s = max(now_s - age_s, last_s if last_s <= now_s else -math.inf)
+        # A new round's schedule no longer has the caps of the last interval.
+        is_known = taken_s // INTERVAL_S == now_s // INTERVAL_S or taken_s - last_s > LONGEST_STEP_S
+        then_cap_kw = constraint.cap_kw(taken_s) if is_known else self.means.last_cap_kw
+        self.caps.note(now_s, constraint, self.means.intervals)
         self._latest.note(now_s, flow)
         if clock.error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
-        self.means.note(now_s, flow, cap_kw, possible, clock.is_witnessed)
-        if self.backfilled.intervals:
-            self._note_backfilled(now_s, flow, cap_kw, possible)
+        self.means.note(taken_s, flow, then_cap_kw, possible, clock.is_witnessed)
+        if self.backfilled.intervals and taken_s // INTERVAL_S == now_s // INTERVAL_S:
+            self._note_backfilled(taken_s, flow, then_cap_kw, possible)
         over_s = self._lasted_s(now_s, self.over_s)
         doubt_kw = 0.0 if over_s >= LONG_OVER_S["farms"] else flow.carried_kw  # A doubt ends no alarm.
-        running = self._running_mean(now_s, flow, cap_kw)
+        running = self._running_mean(now_s, flow, constraint)
         self.over_s = over_s if flow.sure_kw - doubt_kw > cap_kw else None
         is_heading_over = running and running.is_heading_over
         self.heading_over_s = self._lasted_s(now_s, self.heading_over_s) if is_heading_over else None
@@ -94,14 +114,14 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
             untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
             self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
 
-    def _running_mean(self, now_s: float, flow: Flow | None, cap_kw: float) -> RunningMean | None:
+    def _running_mean(self, now_s: float, flow: Flow | None, constraint: Constraint) -> RunningMean | None:
         interval = int(now_s // INTERVAL_S)
         so_far, whole = self.means.intervals.get(interval), self.backfilled.intervals.get(interval)
         if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
             so_far = whole
         if not (flow and so_far):
             return None
-        return RunningMean(so_far, flow, cap_kw, (interval + 1) * INTERVAL_S - now_s)
+        return RunningMean.at(now_s, so_far, flow, constraint, self.caps.whole_kw(now_s, constraint))
 
     def note_with_no_sum(self, now_s: float, constraint: Constraint, told: Flow, clock: ClockDoubt) -> None:
         """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""
@@ -117,7 +137,7 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         verdict = verdict_of(bounds, cap_kw)
         is_noise = flow and flow.noise_kw and verdict == "may_be_over"
         mean = self._latest.mean_under(cap_kw) if is_noise else None
-        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, cap_kw)
+        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, constraint)
         is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
         last = self.means.intervals.get(int(max(self.read_s, 0.0) // INTERVAL_S) - 1)
         return ConstraintStatus(
@@ -142,12 +162,12 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         )
 
 
-def with_gap(status: ConstraintStatus, unmeasured_s: float, highest_kw: float) -> ConstraintStatus:
-    """The status, but not `under` if this interval's unmeasured time, at `highest_kw`, would breach it."""
+def with_gap(status: ConstraintStatus, unmeasured_s: float, excess_kw: float) -> ConstraintStatus:
+    """The status, but not `under` if so much excess in this interval's unmeasured time would breach it."""
     if status.verdict != "under" or status.projected_kw is None or status.projected_cap_kw is None:
         return status
-    cap_kw = status.projected_cap_kw
-    if (highest_kw - cap_kw) * unmeasured_s <= (cap_kw - status.projected_kw) * (INTERVAL_S - unmeasured_s):
+    spare_kw = status.projected_cap_kw - status.projected_kw
+    if excess_kw * unmeasured_s <= spare_kw * (INTERVAL_S - unmeasured_s):
         return status
     return replace(status, verdict="may_be_over", verdict_on="mean", unmeasured_s=unmeasured_s)
 

@@ -18,7 +18,6 @@ from msgspec import Struct
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.overrun import overrun_reserve_kw
-from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
@@ -109,7 +108,7 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
         seen = seen._replace(battery_kw=float(constraint.steered_kw @ recipients))
     # Add a margin for clock error: assume that the misdated seconds ran at the cap.
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
-    unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, cap_kw, own.gaps, tick.is_metered)
+    unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, own, tick.is_metered)
     overrun_kw = overrun_reserve_kw(constraint.sums.bounds.battery_kw, constraint.sums.overrun_s, cap_kw)
     seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s, reserve_kw=seen.reserve_kw + overrun_kw)
     if constraint.exporters:
@@ -119,7 +118,7 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
         # A first cut is twice the excess, in case farms use only half of the room. A sum may show less.
         charging_kw = 2 * tick.charging.total_kw if tick.charging else math.inf
         sold_kw = min(constraint.sold_kw[slot_at(now_s)], charging_kw)
-        parts = own.regulator.decide(now_s, seen, cap_kw, sold_kw, response_s)
+        parts = own.regulator.decide(now_s, seen, cap_kw, sold_kw, response_s, constraint.steps_ahead(now_s))
     # All farms may lose the signal at once, so they may climb only if the reading has room for all.
     most_kw = min(cap_kw - constraint.allowance_kw[slot_at(now_s)], FULL * cap_kw)
     pause_s = PAUSE_S if seen.draw_kw + seen.reserve_kw > most_kw else 0.0
@@ -127,6 +126,8 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
     decision = Decision(*parts, age_s, response_s, pause_s, releases_awards=True)
     if tick.is_metered and not constraint.exporters:
         decision = _with_meter_checks(now_s, decision, state.meters)
+    elif tick.is_metered and not state.meters.are_enough:  # One can't show that it reads too little export.
+        decision = decision._replace(cut=1.0, increment=0.0)
     ledger.note(now_s, decision.increment, recipients, tick.late_s)
     own.sent = Sent(now_s, decision, seen, cap_kw)
     return own.sent
@@ -142,16 +143,14 @@ def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) ->
     return min(*map(constraint.cap_kw, times_s), last.cap_kw if last else math.inf)
 
 
-def gap_excess_kw_s(
-    now_s: float, constraint: Constraint, cap_kw: float, gaps: Gaps, is_metered: bool
-) -> float:
+def gap_excess_kw_s(now_s: float, constraint: Constraint, own: ConstraintState, is_metered: bool) -> float:
     """The most by which this interval's unmeasured time has passed the cap. Export lapses to safe shares."""
-    if constraint.side < 0 or not (unmeasured_s := gaps.as_of(now_s)):
+    if constraint.side < 0 or not (unmeasured_s := own.gaps.as_of(now_s)):
         return 0.0
     worst = constraint.sums.worst_draw(slot_at(now_s))
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
         worst = worst._replace(surge_kw=worst.lasting_kw)
-    return worst.excess_kw_s(unmeasured_s, cap_kw)
+    return worst.excess_kw_s(unmeasured_s, own.log.caps.in_gaps_kw(now_s, constraint))
 
 
 def _with_meter_checks(now_s: float, decision: Decision, meters: FeederMeters) -> Decision:
@@ -160,7 +159,7 @@ def _with_meter_checks(now_s: float, decision: Decision, meters: FeederMeters) -
     probed = check.wants_a_cut(now_s, decision.response_s + meters.lag.allowed_s)
     if probed or check.is_probing:
         cut, increment = max(cut, probed), 0.0
-    releases = bool(meters.reading and meters.reading.meters >= METERS_NEEDED and not check.withholds_awards)
+    releases = meters.are_enough and not check.withholds_awards
     return decision._replace(cut=cut, increment=increment, releases_awards=releases)
 
 

@@ -23,7 +23,7 @@ from lowmere.core.live.constraint_log import ClockDoubt, measured_before
 from lowmere.core.live.decide import Tick, decide, is_signal_due
 from lowmere.core.live.interface import CapsInForce, Decision, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.live.means import KEPT_INTERVALS, Flow, Intervals
-from lowmere.core.live.meter_monitor import IMPOSSIBLE
+from lowmere.core.live.meter_monitor import IMPOSSIBLE, LATE_S, is_under
 from lowmere.core.live.meters import METERS_NEEDED
 from lowmere.core.live.record import ConstraintState, Handover, LoopState
 from lowmere.core.live.report import Report
@@ -143,8 +143,10 @@ class FeederLoop:
             self._note_time(now_s)
             period_s = meters.silence_s(now_s, meter_id)
             meters.read(now_s, meter_id, measured_s, kw, self._head.nominal_kw)
-            if meters.reading:
-                self._log_reading(now_s, "", period_s)
+            if reading := meters.reading:
+                if is_under(*reading.span, self._head.nominal_kw):  # The later meter may be the sound one.
+                    period_s += min(max(reading.newest_s - measured_s, 0.0), LATE_S)
+                self._log_reading(now_s, "", reading.newest_s, period_s)
                 self._check_meters(now_s)
 
     def ask_for_mean(self, now_s: float, meter_id: str) -> float:
@@ -158,8 +160,7 @@ class FeederLoop:
         kw = min(max(kw / self.state.meters.gain_check.sure_gain, least_kw), most_kw)
         lacking_s = backfill.answer(meter_id, min(covered_s, now_s % INTERVAL_S), kw)
         for constraint, own in self._measured_at(""):
-            so_far = own.log.means.intervals.get(int(now_s // INTERVAL_S))
-            cap_kw = so_far.cap_kw if so_far else constraint.cap_kw(now_s)
+            cap_kw = own.log.caps.so_far_kw(now_s, constraint)
             own.regulator.catch_up(now_s, backfilled := backfill.intervals(cap_kw, constraint.side))
             own.log.backfill(backfilled)
             own.gaps = own.gaps._replace(unmeasured_s=min(own.gaps.unmeasured_s, lacking_s))
@@ -184,7 +185,7 @@ class FeederLoop:
                 own = reading.of_sections(below, each.members) if each.parent else reading
                 ledger, _ = self.state.constraints[each.name].leases_at(now_s, each)
                 self.state.sums[each.branch_id].read(now_s, own, each, ledger, self.responses.allowed_s)
-                self._log_reading(now_s, each.branch_id)
+                self._log_reading(now_s, each.branch_id, reading.taken_s)
 
     def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
         """Take what a meter, by default the head's only one, says of the last sum."""
@@ -202,12 +203,14 @@ class FeederLoop:
             self._restart(now_s)
         self._known_s = now_s
 
-    def _log_reading(self, now_s: float, branch_id: str, period_s: float = 0.0) -> None:
+    def _log_reading(self, now_s: float, branch_id: str, taken_s: float, period_s: float = 0.0) -> None:
         self._has_new_reading = True
         for constraint, own in self._measured_at(branch_id):
             own.gaps = own.gaps.with_reading(float(now_s))
             if flow := self._flow(now_s, constraint):
-                own.log.note(now_s, constraint, flow._replace(period_s=period_s), self._clock)
+                own.log.note(
+                    now_s, constraint, flow._replace(period_s=period_s), self._clock, now_s - taken_s
+                )
 
     def _check_meters(self, now_s: float) -> None:
         """Compare the meters with the sum of charging, and make up for what they are found to have missed."""

@@ -7,17 +7,21 @@ steers by the highest of the meters that report, and releases awards only while 
     frozen                             it holds still while another moves      nor does this one
     higher                             far over the cap, while another is not  nor this
     lower                              it is mostly under another              it counts, but raises an alarm
+
+If two differ and one then loses its link, the other may be the faulty one. So their difference stands.
 """
 
 import math
 from collections import deque
 from collections.abc import Collection
+from statistics import median
 from typing import Literal
 
 from msgspec import Struct
 
 MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
 BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
+BY_LINK = ("silent", "late")  # those that a sound meter has if its link fails
 
 IMPOSSIBLE = 10  # times the feeder's usual cap
 METER_ERROR = 0.01  # a sound meter's own error, as a fraction
@@ -27,6 +31,7 @@ SILENT_S = 12.0  # with no new reading, or no new value
 LATE_S = 20.0  # from a reading's being taken until it arrives; and a comparison's memory
 TRIMMED_READINGS = 5  # whose trimmed mean takes out noise, and a spike at one meter
 STILL = 0.0025  # of the cap: a meter that stays within this while another moves is frozen
+MOSTLY = 0.5  # of the time lately: a meter that is under another for longer reads lower
 MOST_DRAW = 2.0  # of the cap, or of another meter's reading: more than any feeder draws
 
 
@@ -36,6 +41,8 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
     under: float = 0.0  # the part of the time lately that it was under another
     left_behind_s: float = math.inf  # when another first spanned METER_MISMATCH while it held still
     is_higher: bool = False
+    # By other meter that it differed from when they were last compared: its own reading then, and that one's.
+    differences: dict[str, tuple[float, float]] = {}
 
     def __post_init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
@@ -100,10 +107,33 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
             if moved_kw >= METER_MISMATCH * scale_kw:
                 self.left_behind_s = min(self.left_behind_s, each.measured_s)
 
+    def note_difference(self, other_id: str, other: "FeederMeterMonitor", scale_kw: float) -> None:
+        """Remember how it differs from a meter that has just read, in case that one's link fails."""
+        if not (self._recent and other._recent):
+            return
+        both_kw = median(kw for _, kw in self._recent), median(kw for _, kw in other._recent)
+        if not is_under(min(both_kw), max(both_kw), scale_kw):
+            if abs(both_kw[0]) >= SMALL_DRAW * scale_kw:
+                self.differences.pop(other_id, None)
+        elif max(self.under, other.under) > MOSTLY or other.is_higher:
+            self.differences[other_id] = both_kw
+
+    def implied_kw(self, other_id: str, scale_kw: float) -> tuple[float, float]:
+        """What a meter that it differed from would read now: by their ratio, and by their difference."""
+        own_kw, other_kw = self.differences[other_id]
+        shifted_kw = self.kw + other_kw - own_kw
+        has_ratio = abs(own_kw) > METER_MISMATCH * scale_kw
+        return self.kw * other_kw / own_kw if has_ratio else shifted_kw, shifted_kw
+
+    @property
+    def is_set_aside(self) -> bool:
+        """Whether a comparison has shown that it is not to be steered by."""
+        return self.is_higher or self._is_frozen
+
     def forget_comparisons(self) -> None:
         """Forget what other meters showed about this one, since one of them has been revoked."""
         self._spans_kw, self.left_behind_s = {}, math.inf
-        self.under, self.is_higher = 0.0, False
+        self.under, self.is_higher, self.differences = 0.0, False, {}
 
     def is_fresh(self, now_s: float) -> bool:
         """Whether its own readings show no fault."""
@@ -121,7 +151,7 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
             return "higher"
         if self._is_frozen:
             return "frozen"
-        return "lower" if self.under > 0.5 else None
+        return "lower" if self.under > MOSTLY else None
 
     def _step_kw(self, lasting_s: float) -> float:
         """How far its last two readings both are from all the recent ones before, if they span `lasting_s`.

@@ -19,6 +19,7 @@ from lowmere.core.live.means import Flow
 from lowmere.core.live.meter_lag import MeterLag
 from lowmere.core.live.meter_monitor import (
     BY_COMPARISON,
+    BY_LINK,
     IMPOSSIBLE,
     LATE_S,
     METER_ERROR,
@@ -60,6 +61,7 @@ class MeterReading(NamedTuple):
     frozen_kw: float  # the highest reading of any that seems frozen, and is not among them
     lowest_kw: float  # the one that shows the most export
     span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
+    unconfirmed_kw: float | None = None  # a lone meter's own reading, if it differed from one that is lost
 
 
 class FeederMeters(Struct, dict=True, omit_defaults=True):
@@ -74,6 +76,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
     def __post_init__(self) -> None:
         self.enrolled: frozenset[str] = frozenset()
         self._charging: deque[SumReading] = deque(maxlen=int(LATE_S / TICK_S) + 1)  # not yet compared
+        self._usual_cap_kw = 0.0
         self.reading: MeterReading | None = None  # as of the last `read` or `look`
 
     def enrol(self, meter_ids: Collection[str]) -> None:
@@ -93,7 +96,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float, usual_cap_kw: float) -> None:
         """Take an enrolled meter's reading. One from the future counts as taken now."""
-        monitor = self.monitors.get(meter_id)
+        monitor, self._usual_cap_kw = self.monitors.get(meter_id), usual_cap_kw
         if not monitor or monitor.arrived_s > now_s + SILENT_S:  # The clock was set back.
             monitor = self.monitors[meter_id] = FeederMeterMonitor(*astuple(monitor) if monitor else ())
             monitor.sound_s = now_s
@@ -104,8 +107,15 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
             fresh = [each for each in self.monitors.values() if each.is_fresh(now_s)]
             for one in fresh:
                 one.compare([each for each in fresh if each is not one], usual_cap_kw)
+            for one in (each for each in fresh if monitor in fresh and each is not monitor):
+                one.note_difference(meter_id, monitor, usual_cap_kw)
         if self.look(now_s):
             self.backfill.note_reading(now_s)
+
+    @property
+    def are_enough(self) -> bool:
+        """Whether enough meters report for their reading to release anything."""
+        return bool(self.reading and self.reading.meters >= METERS_NEEDED)
 
     def silence_s(self, now_s: float, meter_id: str) -> float:
         """For how long a meter's last reading has stood, if it still does; or else 0."""
@@ -157,13 +167,21 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         if used := by_fault[None] + by_fault["lower"]:
             times_s, used_kw = [each.measured_s for each in used], [each.kw for each in used]
             fresh_kw = [each.kw for each in used + by_fault["frozen"] + by_fault["higher"]]
+            lost = self._lost_beside(now_s, used[0]) if len(fresh_kw) == 1 else []
+            for meter_id in lost:
+                implied_kw = used[0].implied_kw(meter_id, self._usual_cap_kw)
+                fresh_kw += implied_kw
+                used_kw += implied_kw[:1] * (not self.monitors[meter_id].is_set_aside)
             disputed_kw = max((max(used_kw) - each.kw for each in by_fault["lower"]), default=0.0)
             frozen_kw = max((each.kw for each in by_fault["frozen"]), default=-math.inf)
             figures = max(used_kw), disputed_kw, len(used), frozen_kw, min(used_kw)
-            self.reading = MeterReading(
-                min(times_s), max(times_s), *figures, Bounded(min(fresh_kw), max(fresh_kw))
-            )
+            span, unconfirmed_kw = Bounded(min(fresh_kw), max(fresh_kw)), used[0].kw if lost else None
+            self.reading = MeterReading(min(times_s), max(times_s), *figures, span, unconfirmed_kw)
         return self.reading
+
+    def _lost_beside(self, now_s: float, monitor: FeederMeterMonitor) -> list[str]:
+        """The meters that it last differed from, and that no longer arrive. They may have been right."""
+        return [each for each in monitor.differences if self.monitors[each].fault(now_s) in BY_LINK]
 
     def measure(
         self, now_s: float, constraint: Constraint, cap_kw: float, ledger: Ledger, response_s: float
@@ -195,6 +213,12 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         kw, bounds = (
             (reading.kw, reading.span) if is_import else (-reading.lowest_kw, reading.span.mirrored())
         )
+        unreserved_kw = 0.0
+        if reading.unconfirmed_kw is not None:
+            doubt = "the only meter that reports differed from another"
+            if bounds.most > constraint.side * reading.unconfirmed_kw:  # Their difference may have grown.
+                unreserved_kw = max(constraint.possible.most - bounds.most, 0.0)
+                bounds = bounds.widened(0.0, unreserved_kw)
         if check.gain < 1:
             least_kw, most_kw = bounds
             bounds = Bounded(min(least_kw, least_kw / check.gain), max(most_kw, most_kw / check.gain))
@@ -203,7 +227,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         if unseen := 1.0 if check.is_unbounded else self.lag.hidden_s / INTERVAL_S:
             bounds = bounds.with_gap(unseen, constraint.possible)
             doubt = doubt if check.gain < 1 else "the meters' readings are older than they say"
-        return Flow(kw / check.sure_gain, bounds, doubt)
+        return Flow(kw / check.sure_gain, bounds, doubt, unreserved_kw=unreserved_kw)
 
     def faults(self, now_s: float) -> dict[str, MeterFault | None]:
         """Every meter that has been heard, and its fault."""
@@ -220,6 +244,12 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
             if fault and now_s - max(self.monitors[meter_id].sound_s, began_s) >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
+        for meter_id, monitor in sorted(self.monitors.items()):
+            if monitor.fault(now_s) is None and self.reading and self.reading.unconfirmed_kw is not None:
+                text = f"the feeder meter {meter_id} differed from one that no longer reports, so it may be wrong"
+                found.append(
+                    Alarm(AlarmKind.METERS_DIFFER, f"{text}. The signal allows for their difference")
+                )
         if finding := self.gain_check.finding:
             text = f"the meters show only {self.gain_check.gain:.0%} of the changes in batteries' power, " + (
                 "so they read low. Their reading is corrected, and farms keep to their fallback allowances"

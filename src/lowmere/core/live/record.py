@@ -90,7 +90,8 @@ class Handover(Struct, frozen=True):
 class DrawRecord(Struct, frozen=True):
     """What an owner last knew of its feeder's draw."""
 
-    FORMAT: ClassVar[int] = 6
+    FORMAT: ClassVar[int] = 7
+    RELEASED_FORMAT: ClassVar[int] = 6
 
     fence: int
     round: int

@@ -9,6 +9,9 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
+Before a known cut in the same interval, the excess is at least what the draw must fall by for the mean to hold
+if it then stayed there. Batteries may be unable to cover the load, so the cut's debt is paid beforehand.
+
 The lift uses what an interval has left. It spends the margins of the mean, never that for a meter's error.
 Beyond their first step, `k` and `m` apply only to the part of an excess that outlasted an answer.
 
@@ -19,7 +22,7 @@ journal/decisions/one-signal.md has the trials.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -115,10 +118,21 @@ class Regulator(Struct, omit_defaults=True):
             self.ahead += missed_kw * (now_s % INTERVAL_S)
 
     def decide(
-        self, now_s: float, seen: Measurement, cap_kw: float, sold_kw: float, response_s: float
+        self,
+        now_s: float,
+        seen: Measurement,
+        cap_kw: float,
+        sold_kw: float,
+        response_s: float,
+        steps: Sequence[tuple[float, float]] = (),
     ) -> tuple[float, float, float]:
-        """The cut, the increment and the discharge, as in a `Decision`."""
+        """The cut, the increment and the discharge, as in a `Decision`.
+
+        `steps` are the seconds and the cap of each step that is left of this interval.
+        """
         excess_kw, sure_kw = self._excesses_kw(now_s, seen, cap_kw, response_s)
+        lasting_kw = self._lasting_kw(seen, cap_kw, response_s, steps)
+        excess_kw = max(excess_kw, seen.draw_kw + seen.reserve_kw - lasting_kw)
         shown_s, battery_kw = seen.taken_s - response_s, max(seen.battery_kw, 1.0)
         clear_kw = 0.0 if seen.draw_kw > cap_kw else 2 * seen.noise_kw  # an excess that noise can't explain
 
@@ -141,6 +155,22 @@ class Regulator(Struct, omit_defaults=True):
         self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
         increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
+
+    def _lasting_kw(
+        self, seen: Measurement, cap_kw: float, response_s: float, steps: Sequence[tuple[float, float]]
+    ) -> float:
+        """The highest draw that could last through the coming cuts; infinity if there is none.
+
+        A step after a cut gives no credit, since load may fill it.
+        """
+        first = next((n for n, (_, kw) in enumerate(steps) if n and kw < steps[0][1]), len(steps))
+        lasts_s, lasting_kw = sum(each_s for each_s, _ in steps[:first]), math.inf
+        room_kw_s = aim_kw(cap_kw, seen.noise_kw, response_s) * lasts_s - self.ahead - seen.unmeasured_kw_s
+        for step_s, step_kw in sorted(steps[first:], key=lambda step: step[1]):
+            room_kw_s += aim_kw(step_kw, seen.noise_kw, response_s) * step_s
+            lasts_s += step_s
+            lasting_kw = min(lasting_kw, room_kw_s / lasts_s)
+        return lasting_kw
 
     def _cannot_wait(self, now_s: float, seen: Measurement, cap_kw: float, response_s: float) -> bool:
         """Whether the interval could end over its cap, if discharge waited for a whole cut to show."""

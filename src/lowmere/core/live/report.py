@@ -82,8 +82,9 @@ class Report(NamedTuple):
             binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
             status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))
         if unmeasured_s := own.gaps.as_of(now_s):
-            status = with_gap(status, unmeasured_s, (constraint.exporters or constraint.sums).highest_kw)
-            if excess_kw_s := gap_excess_kw_s(now_s, constraint, status.cap_kw, own.gaps, self.is_metered):
+            highest_kw = (constraint.exporters or constraint.sums).highest_kw
+            status = with_gap(status, unmeasured_s, highest_kw - own.log.caps.in_gaps_kw(now_s, constraint))
+            if excess_kw_s := gap_excess_kw_s(now_s, constraint, own, self.is_metered):
                 held_back_kw = min(excess_kw_s / make_up_s(now_s, self.response_s), status.cap_kw)
                 status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
         return status

@@ -1,13 +1,14 @@
 """The quarter-hour in progress: its mean so far, and where that ends if the flow stays as it is.
 
-A cap is on a quarter-hour's mean, so a reading under the cap is no good news after a surge. Time with no
-reading is left out here, unless the meters backfill it. `constraint_log.with_gap` allows for the rest.
+A cap is on a quarter-hour's mean, so a reading under the cap is no good news after a surge, or before a cut.
+Time with no reading is left out here, unless the meters backfill it. `constraint_log.with_gap` allows for it.
 """
 
 from typing import NamedTuple
 
 from lowmere.core.grid.bounded import Verdict
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.live.constraint import Constraint
 from lowmere.core.live.means import Flow, MeasuredInterval
 
 
@@ -16,8 +17,21 @@ class RunningMean(NamedTuple):
 
     so_far: MeasuredInterval
     flow: Flow
-    cap_kw: float
     left_s: float
+    left_cap_kw: float  # the mean cap of that time
+    held_kw: float  # the mean flow that the loop can be relied on to keep to in it
+    whole_cap_kw: float  # the mean cap of the whole quarter-hour, with any time that was not measured
+
+    @classmethod
+    def at(
+        cls, now_s: float, so_far: MeasuredInterval, flow: Flow, constraint: Constraint, whole_cap_kw: float
+    ) -> "RunningMean":
+        """Solar is curtailed for a coming cut in export. Batteries may be unable to cover one in import."""
+        steps, cap_kw = constraint.steps_ahead(now_s), constraint.cap_kw(now_s)
+        left_s = sum(lasts_s for lasts_s, _ in steps)
+        left_cap_kw = cap_kw + sum(lasts_s * (kw - cap_kw) for lasts_s, kw in steps) / left_s
+        held_kw = cap_kw if constraint.side > 0 else min(cap_kw, left_cap_kw)
+        return cls(so_far, flow, left_s, left_cap_kw, held_kw, whole_cap_kw)
 
     @property
     def projected_kw(self) -> float:
@@ -26,8 +40,8 @@ class RunningMean(NamedTuple):
 
     @property
     def projected_cap_kw(self) -> float:
-        """The cap on that mean. One that has changed is weighted by its time in force."""
-        return self._at_end(self.so_far.cap_kw, self.cap_kw)
+        """The cap on that mean. One that changes is weighted by its time in force."""
+        return self._at_end(self.so_far.cap_kw, self.left_cap_kw)
 
     @property
     def is_heading_over(self) -> bool:
@@ -38,14 +52,13 @@ class RunningMean(NamedTuple):
     @property
     def verdict(self) -> Verdict:
         """`over` once even stopping the flow can't save the mean. `under` only if it is, and will end so."""
-        so_far, cap_kw = self.so_far, self.projected_cap_kw
-        unknown_s = INTERVAL_S - so_far.covered_s
-        if so_far.least_kw * so_far.covered_s + min(self.flow.bounds.least, 0.0) * unknown_s > (
-            so_far.cap_kw * so_far.covered_s + self.cap_kw * max(unknown_s, 0.0)
-        ):
+        so_far = self.so_far
+        unknown_s = max(INTERVAL_S - so_far.covered_s, 0.0)
+        least_kw_s = so_far.least_kw * so_far.covered_s + min(self.flow.bounds.least, 0.0) * unknown_s
+        if least_kw_s > self.whole_cap_kw * (so_far.covered_s + unknown_s):
             return "over"
-        ends_over = self._at_end(so_far.most_kw, min(self.flow.bounds.most, self.cap_kw)) > cap_kw
-        return "may_be_over" if ends_over or so_far.mean_kw > so_far.cap_kw else "under"
+        most_kw = self._at_end(so_far.most_kw, min(self.flow.bounds.most, self.held_kw))
+        return "may_be_over" if most_kw > self.projected_cap_kw or so_far.mean_kw > so_far.cap_kw else "under"
 
     def _at_end(self, so_far_kw: float, now_kw: float) -> float:
         return float(now_kw + (so_far_kw - now_kw) / (1 + self.left_s / self.so_far.covered_s))

@@ -141,8 +141,8 @@ class DrawRecorder:
             (interval, name): RecordedDraw.of(
                 each, record.loop.status.source == "meters", recording.whole_binding_s(interval, name)
             )
-            for name, intervals in record.loop.state.intervals.items()
-            for interval, each in intervals.items()
+            for name, own in record.loop.state.constraints.items()
+            for interval, each in own.log.for_proof.items()
             if (interval + 1) * INTERVAL_S <= now_s
         }
         if ended != recording.kept:
