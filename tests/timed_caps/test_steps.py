@@ -100,7 +100,12 @@ def test_the_live_loop_keeps_to_each_step_and_uses_the_room_of_the_higher_ones(m
     model.run(3 * 900 + 20)
     means_kw = np.reshape(model.draws_kw[: 3 * 900], (-1, 300)).mean(1)
     assert (means_kw <= steps_kw).all()
-    assert means_kw[3] > 750 and means_kw[5] > 720 and means_kw[7] > 720
+    if meters:
+        assert means_kw[3] > 950 and means_kw[5] > 900 and means_kw[7] > 950
+    else:  # A sum can't tell load from charging. Before a cut, the draw is one that could last through it.
+        guard_kw = model.status.reserves_kw["guard_kw"]
+        lasting_kw = np.array([(1000 + 700) / 2, 950, (1000 + 750) / 2])
+        assert (means_kw[[3, 5, 7]] > 0.94 * (lasting_kw - guard_kw)).all()
     logged = model.live.state.intervals["import"]
     assert [logged[FIRST + n].cap_kw for n in (1, 2)] == pytest.approx([2650 / 3, 800])
 

@@ -6,6 +6,6 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_steps_in_a_quarte
 
 **Cause.** The regulator looked 15 s ahead, and the running mean took the present cap to last.
 
-**Fix.** Both get the quarter-hour's remaining steps. Before a cut, charging stops at the draw that could last through it. That needs no estimate of the load, which a live sum can't give. A step after the cut gives no credit.
+**Fix.** Both get the quarter-hour's remaining steps. Before a cut, charging stops at the draw that could last through it. That needs no estimate of the load, which a live sum can't give. Two meters and the sum of charging do give one, and then only its excess over the cut is owed. A step after the cut gives no credit.
 
-**Cost.** Where the load would have fitted under the cut, that room goes unused.
+**Cost.** With no meters, room goes unused where the load would have fitted under the cut. Five minutes at 1,000 kW before five at 700 now draw 710 kW beside a guard of 125, where the test had required 750. Last week's peaks could bound the load instead, but a day beyond them would breach.

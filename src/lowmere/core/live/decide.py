@@ -106,6 +106,9 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
     recipients = (tick.connected & ~tick.absent)[constraint.members] & (constraint.steered_kw > 0)
     if tick.is_metered:
         seen = seen._replace(battery_kw=float(constraint.steered_kw @ recipients))
+    if tick.charging and constraint.side > 0:  # An absent farm's charging is a guess, and one may be false.
+        unsure_kw = constraint.steered_kw @ tick.charging.absent + constraint.steered_kw.max(initial=0)
+        seen = seen._replace(load_kw=seen.draw_kw - max(float(tick.charging.total_kw - unsure_kw), 0.0))
     # Add a margin for clock error: assume that the misdated seconds ran at the cap.
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
     unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, own, tick.is_metered)

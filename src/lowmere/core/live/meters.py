@@ -246,7 +246,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
         for meter_id, monitor in sorted(self.monitors.items()):
             if monitor.fault(now_s) is None and self.reading and self.reading.unconfirmed_kw is not None:
-                text = f"the feeder meter {meter_id} differed from one that no longer reports, so it may be wrong"
+                text = f"the feeder meter {meter_id} differed from one that is now lost, and may be wrong"
                 found.append(
                     Alarm(AlarmKind.METERS_DIFFER, f"{text}. The signal allows for their difference")
                 )

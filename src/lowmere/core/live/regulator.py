@@ -9,8 +9,8 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
-Before a known cut in the same interval, the excess is at least what the draw must fall by for the mean to hold
-if it then stayed there. Batteries may be unable to cover the load, so the cut's debt is paid beforehand.
+Batteries may be unable to cover the load during a cut. So before a known one in the same interval, the draw
+is held where the mean would fit if it stayed there, or fell only to the load where that is known.
 
 The lift uses what an interval has left. It spends the margins of the mean, never that for a meter's error.
 Beyond their first step, `k` and `m` apply only to the part of an excess that outlasted an answer.
@@ -51,6 +51,7 @@ class Measurement(NamedTuple):
     unmeasured_kw_s: float = 0.0  # the most by which this interval's gaps in the readings have passed the cap
     reserves_kw: Mapping[str, float] = {}  # a sum's reserve for import, by name
     freed_kw: float = 0.0  # of the guard, since a meter vouched for the sum
+    load_kw: float = math.inf  # the most of `draw_kw` that would be left if all charging stopped
 
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
@@ -161,16 +162,18 @@ class Regulator(Struct, omit_defaults=True):
     ) -> float:
         """The highest draw that could last through the coming cuts; infinity if there is none.
 
-        A step after a cut gives no credit, since load may fill it.
+        Where the load is known, only its excess over each cut is owed. A later step gives no credit.
         """
         first = next((n for n, (_, kw) in enumerate(steps) if n and kw < steps[0][1]), len(steps))
         lasts_s, lasting_kw = sum(each_s for each_s, _ in steps[:first]), math.inf
         room_kw_s = aim_kw(cap_kw, seen.noise_kw, response_s) * lasts_s - self.ahead - seen.unmeasured_kw_s
-        for step_s, step_kw in sorted(steps[first:], key=lambda step: step[1]):
-            room_kw_s += aim_kw(step_kw, seen.noise_kw, response_s) * step_s
-            lasts_s += step_s
+        aims = sorted((aim_kw(kw, seen.noise_kw, response_s), step_s) for step_s, kw in steps[first:])
+        owed_kw_s = sum(max(seen.load_kw + seen.reserve_kw - kw, 0.0) * step_s for kw, step_s in aims)
+        until_cut_kw = (room_kw_s - owed_kw_s) / lasts_s if owed_kw_s else math.inf
+        for aimed_kw, step_s in aims:
+            room_kw_s, lasts_s = room_kw_s + aimed_kw * step_s, lasts_s + step_s
             lasting_kw = min(lasting_kw, room_kw_s / lasts_s)
-        return lasting_kw
+        return max(lasting_kw, until_cut_kw)
 
     def _cannot_wait(self, now_s: float, seen: Measurement, cap_kw: float, response_s: float) -> bool:
         """Whether the interval could end over its cap, if discharge waited for a whole cut to show."""
