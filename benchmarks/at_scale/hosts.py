@@ -21,7 +21,6 @@ from benchmarks.at_scale.usage import record_usage
 from lowmere.core.protocol import signal
 from lowmere.core.protocol.farm.local import warm_up
 from lowmere.core.secagg import mask_keys
-from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.lab.cluster.farm_host import NICENESS
 from lowmere.lab.plant.site import run_battery
 from lowmere.runtime.clock import WallClock
@@ -82,7 +81,6 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     log_to_stderr(f"farms-{name}", logging.WARNING)
     if kind is LightFarm:  # A real farm waits for its own disk, and not for those of thousands in turn.
         os.fsync = os.fdatasync = lambda descriptor: None
-        ImpatientWriter._await = lambda self, write, patience_s: write()
         # Checking signatures is work for its own processor, which changes no message. Whole farms check them.
         mask_keys._verifies = signal.is_signed = lambda *_: True
     gc.disable()  # A collection would stop thousands of farms at once, which no real farm's does.

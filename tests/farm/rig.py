@@ -68,6 +68,7 @@ class Rig:
         self.headroom = ALL_CLOSED  # that its outcomes say is for sale, which a day's plan counts on
         self.export_share: float | None = None  # in its outcomes
         self.has_reserve, self.reserve_kwh = True, 0.0  # of its inverter
+        self.waits_for_disk = True  # so that a message has taken effect when `hear` returns
         self.driver = self  # or a real one
         self.passed = None  # what its `farm check` has shown
 
@@ -96,7 +97,7 @@ class Rig:
 
     async def boot(self, has_climbed: bool = True) -> None:
         """Unless told, it skips the minutes in which a farm with no signal climbs to its allowance."""
-        self.program = FarmApp(self.config, lambda site: self.driver, self, self.passed)
+        self.program = FarmApp(self.config, lambda site: self.driver, self, self.passed, self.waits_for_disk)
         # No test cuts the real power, and hours of samples would each wait for a busy disk.
         self.program._writer._pending._sync = lambda descriptor: None
         if has_climbed:

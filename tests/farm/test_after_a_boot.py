@@ -3,7 +3,6 @@
 import asyncio
 import random
 import shutil
-import threading
 import time
 from pathlib import Path
 
@@ -12,10 +11,7 @@ import pytest
 from lowmere.core.grid.site import Battery, Site
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.settings import Settings
-from lowmere.farm import impatient_writer
 from lowmere.farm.config import check_farm, read_farm_config
-from lowmere.farm.rotation import KeyRotator
-from lowmere.farm.state_file import StateFile
 from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from tests.farm.rig import Rig
@@ -77,49 +73,6 @@ async def test_a_restart_of_the_program_does_not_forget_that_the_clock_is_fast(t
         rig.open(1, skew_s=skew_s)
         await rig.boot()
         assert rig.program.round_client.clock_is_wrong == bool(skew_s)
-
-
-async def test_a_stalled_disk_is_a_problem_and_does_not_stop_the_controller(tmp_path, monkeypatch):
-    rig, is_back, save = Rig(tmp_path), threading.Event(), StateFile.save
-    await rig.boot()
-    rig.publish()
-    monkeypatch.setattr("lowmere.farm.impatient_writer.PATIENCE_S", 0.1)
-    monkeypatch.setattr(StateFile, "save", lambda *arguments: is_back.wait(30) and save(*arguments))
-    try:
-        rig.publish(2)
-        await rig.run(6)
-        live = await rig.program.describe()
-        assert live.round == 1 and "for a write" in live.troubles["disk"]
-    finally:
-        is_back.set()
-
-
-async def test_a_rotation_gives_up_on_a_stalled_disk_for_now(tmp_path, monkeypatch):
-    rig, is_back = Rig(tmp_path), threading.Event()
-    await rig.boot()
-    rotator = KeyRotator(rig.config, rig.program.round_client, rig.config.tls.client())
-    monkeypatch.setattr("lowmere.farm.impatient_writer.PATIENCE_S", 0.1)
-    monkeypatch.setattr("lowmere.farm.keys.KeyFiles.finish", lambda _: is_back.wait(10))
-    with pytest.raises(OSError, match="for a write"):
-        rotator._use_keys_on_disk()
-    is_back.set()
-
-
-async def test_addresses_and_a_wrong_clock_wait_for_no_stalled_disk_and_land_later(tmp_path, monkeypatch):
-    rig, is_back, waits = Rig(tmp_path), threading.Event(), []
-    await rig.boot()
-    writes, start = [], impatient_writer._start
-    monkeypatch.setattr(impatient_writer, "_start", lambda write: (writes.append(write), start(write)))
-    monkeypatch.setattr("lowmere.farm.impatient_writer.BRIEF_S", 0.01)
-    monkeypatch.setattr("os.fsync", lambda _: waits.append(is_back.wait(30)))
-    for address in "moved:1", "moved:2":
-        rig.program.round_client.link.addresses.learn([[address]], random.Random(0))
-    rig.open(1, skew_s=3600)
-    is_back.set()
-    assert all(write.ended.wait(30) for write in writes)
-    await rig.boot()
-    assert all(waits) and "moved:2" in rig.program.round_client.link.addresses.all()
-    assert rig.program.round_client.clock_is_wrong
 
 
 @pytest.mark.parametrize("is_from_the_last_release", [False, True])

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import operator
 import random
 import ssl
 from collections.abc import Awaitable, Callable
@@ -23,6 +22,7 @@ from lowmere.core.protocol.codec import Malformed
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.authority import CERTIFICATE_LIFE, certificate_pem, new_key
 from lowmere.runtime.pki.tls import TlsFiles
+from lowmere.runtime.threads import in_daemon_thread
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ async def keep_renewed(
     tls: ssl.SSLContext,
     addresses: Addresses,
     ask: Callable[[str], Awaitable[bytes]],
-    write: Callable[[Callable[[], None]], None] = operator.call,
+    write: Callable[[Callable[[], None]], Awaitable[None]] = in_daemon_thread,
 ) -> NoReturn:
     """Renew the certificate from half its life on, which leaves a year for things to go wrong.
 
@@ -46,7 +46,7 @@ async def keep_renewed(
         for address in random.sample(replicas, len(replicas)):
             try:
                 if _held(files).not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2:
-                    write(partial(install_renewal, files, await ask(address), tls))
+                    await write(partial(install_renewal, files, await ask(address), tls))
             except (OSError, ValueError, Malformed) as error:
                 log.warning("the certificate was not renewed by %s: %s", address, str(error) or "silence")
         if trouble := expiry_trouble(files):

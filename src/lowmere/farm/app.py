@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 
@@ -22,6 +24,7 @@ from lowmere.core.protocol.messages import HealthReport
 from lowmere.devices.batteries import ReservingDriver
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.devices.home_assistant import HomeAssistant
+from lowmere.farm.background_writer import BackgroundWriter
 from lowmere.farm.backup import BackupGuard
 from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
@@ -38,8 +41,11 @@ from lowmere.farm.reason import Situation, reason
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering, own_limits
+from lowmere.farm.supervision import keep_running
 from lowmere.farm.weather import keep_forecasting
 from lowmere.runtime.clock import INTERVAL_S, Clock
+
+log = logging.getLogger(__name__)
 
 HEALTH_EVERY_S = 1.0
 ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left
@@ -54,7 +60,10 @@ class FarmApp:
         driver_for: Callable[[Site], ReservingDriver],
         clock: Clock,
         passed: Pass | None = None,
+        waits_for_disk: bool = False,
     ) -> None:
+        """Create it in a running event loop. Only a simulation that sets the time itself `waits_for_disk`."""
+        self._files = None if waits_for_disk else BackgroundWriter()
         self._config, self._clock, self._passed = config, clock, passed or Pass("")
         self._started_s = clock.uptime_s()
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
@@ -63,7 +72,7 @@ class FarmApp:
         self._duplicates = DuplicateDetector(clock)
         dial = self._duplicates.backing_off(self._writer.recording(dialler(self._tls, self._list_cache)))
         # The client for rounds. What steers the battery is `controller.machine.battery`.
-        self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
+        self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache, writer=self._files)
         self.round_client.ticks.record = self._writer.note_sent
         driver = ReloadingDriver(driver_for, self.round_client.machine)
         backup = BackupGuard(driver, passed)
@@ -83,39 +92,42 @@ class FarmApp:
     async def run(self) -> None:
         """Run the farm until cancelled, and then stop its battery."""
         try:
-            await self.loop.resume()
-            await self.follow_switch()
-            await self.judge_scales()
+            for take_up in self.loop.resume, self.follow_switch, self.judge_scales:
+                try:
+                    await take_up()
+                except Exception:  # Whatever its disk holds, it starts as a farm with an empty one would.
+                    log.exception("starting without part of what the disk holds")
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
-                link = self.round_client.link
-                tasks.create_task(link.run())
-                tasks.create_task(self.round_client.keep_repeating())
-                rotator = KeyRotator(self._config, self.round_client, self._tls)
-                tasks.create_task(rotator.run())
-                # With one writer, a stalled renewal can't land on top of rotated keys.
-                renewing = link.addresses, self._renewal, rotator.writer.run
-                tasks.create_task(keep_renewed(self._config.tls, self._tls, *renewing))
-                tasks.create_task(self.loop.run())
-                tasks.create_task(self.round_client.ticks.keep_asking_for_lists(ASK_FOR_LISTS_S))
-                tasks.create_task(self.loop.keep_recalling())
-                tasks.create_task(self._writer.keep_writing())
-                tasks.create_task(self.keep_reporting_health())
-                if weather := self._config.weather:
-                    tasks.create_task(keep_forecasting(weather, self._plan_by))
-                tasks.create_task(self._keep_following_switch())
-                tasks.create_task(self._keep_judging_scales())
-                if self.page:
-                    tasks.create_task(self.page.run())
-                if home := self._config.home_assistant:
-                    tasks.create_task(keep_showing(HomeAssistant(home, "home_assistant", Path()), self.view))
+                for task in self._tasks():
+                    tasks.create_task(keep_running(task))
         finally:
             await self.stop()
+
+    def _tasks(self) -> Iterator[Callable[[], Awaitable[object]]]:
+        client, config = self.round_client, self._config
+        rotator = KeyRotator(config, client, self._tls)
+        yield from (client.link.run, client.keep_repeating, rotator.run)
+        yield partial(
+            keep_renewed, config.tls, self._tls, client.link.addresses, self._renewal, rotator.write
+        )
+        yield self.loop.run
+        yield partial(client.ticks.keep_asking_for_lists, ASK_FOR_LISTS_S)
+        yield from (self.loop.keep_recalling, self._writer.keep_writing, self.keep_reporting_health)
+        if config.weather:
+            yield partial(keep_forecasting, config.weather, self._plan_by)
+        yield from (self._keep_following_switch, self._keep_judging_scales)
+        if self.page:
+            yield self.page.run
+        if home := config.home_assistant:
+            yield lambda: keep_showing(HomeAssistant(home, "home_assistant", Path()), self.view)
 
     async def stop(self) -> None:
         """Stop the battery, and save what has been measured."""
         await self.loop.stop()
         await self._writer.write(2 * LOCK_WAIT_S)
         await self._writer.sync()
+        if self._files:
+            await self._files.flush(LOCK_WAIT_S)
 
     def _plan_by(self, sun: SunForecast) -> None:
         self.round_client.machine.battery.planning.sun = sun
@@ -308,7 +320,8 @@ class FarmApp:
         """The troubles that the co-op is told of, by part. It is told the part, and never the sentence."""
         troubles = dict(self.loop.troubles)
         if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > COMMAND_TIMEOUT_S:
-            troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
+            why = self.loop.failure or "the driver has not answered"
+            troubles["control"] = f"{why} for {waited_s:.0f} s, so the battery is idle"
         if why := self.round_client.machine.limits.check_refusal:
             troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
         if why := self.round_client.outcome_trouble:

@@ -25,6 +25,7 @@ from lowmere.farm.held_back import LEAST_SHORT_KW, asked_kw, branch_with_no_room
 from lowmere.farm.reason import Holder
 from lowmere.farm.recording import Recorder
 from lowmere.farm.round_client import RoundClient
+from lowmere.farm.supervision import feed_watchdog
 from lowmere.runtime.clock import INTERVAL_S, Clock
 
 log = logging.getLogger(__name__)
@@ -46,6 +47,7 @@ class ControlLoop:
     ) -> None:
         self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
+        self.failure = ""  # why the turns since then have not ended, if they raised an error
         self.recall_trouble = ""  # why the history could not be read
         self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
@@ -105,7 +107,16 @@ class ControlLoop:
         """Take a turn every SAMPLE_S, and at once when the limits or the signal change."""
         while True:
             self._round_client.news.clear()
-            await self.turn()
+            try:
+                await self.turn()
+            except Exception as error:
+                self.failure = f"the control step has failed ({error!r})"
+                if self._is_commanding:
+                    with contextlib.suppress(Exception):  # The last command then runs out by itself.
+                        await self._driver.stop_battery()
+                raise
+            self.failure = ""
+            feed_watchdog()
             with contextlib.suppress(TimeoutError):
                 # Just after a multiple of SAMPLE_S, and so at the start of each interval.
                 async with asyncio.timeout(SAMPLE_S - self._clock.now_s() % SAMPLE_S + 0.01):

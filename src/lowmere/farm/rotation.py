@@ -10,6 +10,8 @@ import random
 import secrets
 import ssl
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,12 +24,12 @@ from lowmere.core.protocol.messages import MAX_KEY_CHANGES
 from lowmere.core.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.impatient_writer import ImpatientWriter
 from lowmere.farm.keys import NewKeys, Rotations
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
 from lowmere.runtime.files import sync_folder, write_atomically
 from lowmere.runtime.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
+from lowmere.runtime.threads import in_daemon_thread
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +48,12 @@ class KeyRotator:
     def __init__(self, config: FarmConfig, controller: RoundClient, tls: ssl.SSLContext) -> None:
         self._config, self._controller, self._tls = config, controller, tls
         self._files, self._request = config.key_files(), Path(config.data_dir) / REQUEST
-        self._may_be_unfinished, self.writer = False, ImpatientWriter()
+        self._may_be_unfinished, self._writing = False, asyncio.Lock()
+
+    async def write(self, write: Callable[[], object]) -> None:
+        """Change the key files, in a thread. One at a time, so a renewal can't land on rotated keys."""
+        async with self._writing:
+            await in_daemon_thread(write)
 
     async def run(self) -> NoReturn:
         """Rotate whenever it is asked to, and retry until that has worked."""
@@ -55,11 +62,11 @@ class KeyRotator:
             await asyncio.sleep(random.uniform(0.5, 1) * wait_s)  # so that farms don't all ask at once
             try:
                 if self._may_be_unfinished:
-                    self._use_keys_on_disk()
+                    await self._use_keys_on_disk()
                 elif self._is_due():
                     await self._rotate()
                 elif self._controller.link.owner and self._request.with_name(UNCONFIRMED).exists():
-                    self.writer.run(self._request.with_name(UNCONFIRMED).unlink)
+                    await self.write(self._request.with_name(UNCONFIRMED).unlink)
                 wait_s = LOOK_S
             except (OSError, Malformed, UserError) as error:
                 log.warning("the keys were not rotated, and it will be tried again: %s", error)
@@ -85,8 +92,8 @@ class KeyRotator:
         times_s = before.times_s if self._request.exists() else (*before.times_s, time.time())[-MAX_ASKED:]
         rotations = Rotations(card.signature, (*before.changes, change)[-MAX_KEY_CHANGES:], times_s)
         self._may_be_unfinished = True
-        self.writer.run(self._files.replace, NewKeys(secret, key_pem(key), certificate, rotations))
-        self._use_keys_on_disk()
+        await self.write(partial(self._files.replace, NewKeys(secret, key_pem(key), certificate, rotations)))
+        await self._use_keys_on_disk()
 
     async def _certificate_for(self, key: EllipticCurvePrivateKey) -> bytes:
         link, card = self._controller.link, self._controller.card
@@ -99,11 +106,11 @@ class KeyRotator:
                 failures.append(f"{address}: {str(error) or 'silence'}")
         raise ConnectionError("no replica gave a certificate: " + "; ".join(failures))
 
-    def _use_keys_on_disk(self) -> None:
-        self.writer.run(self._files.finish)
+    async def _use_keys_on_disk(self) -> None:
+        await self.write(self._files.finish)
         if (identity := self._config.identity()).card != self._controller.card:
             if self._request.exists():
-                self.writer.run(self._request.replace, self._request.with_name(UNCONFIRMED))
+                await self.write(partial(self._request.replace, self._request.with_name(UNCONFIRMED)))
             self._tls.load_cert_chain(self._config.tls.certificate, self._config.tls.key)
             self._controller.use_keys(identity, self._files.rotations().changes)
             log.info("the keys are rotated")

@@ -21,7 +21,7 @@ from lowmere.core.control.tracking import interval_savings
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
-from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
+from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
 from lowmere.core.protocol.live_sum.messages import (
     LiveFromFarm,
     LiveToFarm,
@@ -52,8 +52,9 @@ from lowmere.core.protocol.outcome import Outcome
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.core.secagg.masks import Refusal
+from lowmere.farm.background_writer import BackgroundWriter
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.impatient_writer import ImpatientWriter
+from lowmere.farm.instructions import InstructionHandler
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.usual_boot import UsualBoot
 from lowmere.runtime.clock import MAX_SKEW_S, Clock, WallClock
@@ -76,17 +77,24 @@ class RoundClient:
         on_saved: Callable[[Outcome], None] = lambda outcome: None,
         disk: StateFile | None = None,
         list_cache: ReplicaListCache | None = None,
+        writer: BackgroundWriter | None = None,
     ) -> None:
-        """`list_cache` holds the list of replicas that `dial` may connect to."""
+        """`list_cache` holds the list of replicas that `dial` may connect to.
+
+        With no `writer`, as for a simulated farm, its files are written on the event loop.
+        """
         self._list_cache = list_cache or config.replica_list_cache()
-        self._clock, self._on_saved = clock, on_saved
+        self._clock = clock
         self._identity = config.identity()
         self._key_changes = config.key_files().rotations().changes
         self.is_asked_to_rotate = False
         self._disk = disk or StateFile(Path(config.data_dir))
-        self._writer = ImpatientWriter()
         self.machine = FarmMachine(config.site, self._identity, self._disk.load(), secrets.token_bytes(16))
-        self._log_discarded()
+        self.news = asyncio.Event()  # set when what the battery must obey may have changed
+        self._sending: set[asyncio.Task[None]] = set()
+        self.instructions = InstructionHandler(
+            self.machine, self._disk, writer, self.moment, self._send_later, on_saved, self.news
+        )
         self.link = Session(
             config.replicas,
             dial or dialler(config.tls.client(), self._list_cache),
@@ -96,14 +104,14 @@ class RoundClient:
             self._vouched_s,
         )
         self.link.addresses.take_over_from(Path(config.data_dir))
-        aside = ImpatientWriter()
-        self.link.addresses.write = aside.queued(self.link.addresses.write)
-        self._list_cache.write = aside.queued(self._list_cache.write)
         keys = DatagramKeys(self._list_cache, self.card.key, Path(config.tls.trusted).parent)
-        keys.write = aside.queued(keys.write)
+        if writer:
+            self.link.addresses.write = writer.deferred(self.link.addresses.write)
+            self._list_cache.write = writer.deferred(self._list_cache.write)
+            keys.write = writer.deferred(keys.write)
         self.ticks = TickClient(self.link, keys, clock.uptime_s, self._hear_datagram)
         self.link.pacing.spare_s = self._spare_s
-        self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s)
+        self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s, writer)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
@@ -111,14 +119,21 @@ class RoundClient:
             self._usual_boot.owners_boot_s
         )  # when this machine booted, by the coordinator's clock
         self._fresh_until_s = math.inf  # the uptime until which no message can have waited for over FRESH_S
-        self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self._live_sum_refusal, self._is_retimed = "", asyncio.Event()
-        self.save_trouble = ""  # why the last save failed
-        self.news = asyncio.Event()  # set when what the battery must obey may have changed
         self._list_cache.on_change.add(self._take_list)
         self._take_list()
+
+    @property
+    def save_trouble(self) -> str:
+        """Why the last save failed, or that the present one is overdue."""
+        return self.instructions.save_trouble
+
+    @property
+    def outcome_trouble(self) -> str:
+        """Why it refused the last outcome."""
+        return self.instructions.outcome_trouble
 
     @property
     def skew_s(self) -> float:
@@ -188,6 +203,7 @@ class RoundClient:
 
     def hello(self) -> Hello:
         """The first message to an owner."""
+        self.instructions.greeted()
         self._list_cache.refresh()
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
@@ -223,7 +239,7 @@ class RoundClient:
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
         if isinstance(message, Open | NewRoundInputs | SignedOutcome | FallBack | SiteConfig):
             self.news.set()
-        return self._react(message) if isinstance(message, Instruction) else None
+        return self.instructions.hear(message) if isinstance(message, Instruction) else None
 
     def _hear_datagram(self, message: Heard) -> TickFromFarm | None:
         try:
@@ -240,7 +256,7 @@ class RoundClient:
             if self._list_cache.replicas.may_revoke(self.machine.trust.replicas):
                 self._true_boot_s = None  # One replica alone gave us this.
                 self._usual_boot.note_owners(None)
-            self._react(self._list_cache.signed)
+            self.instructions.hear(self._list_cache.signed)
             self._open = None
             self.link.forget_owner()
             self.news.set()
@@ -283,7 +299,7 @@ class RoundClient:
             self.signal_trouble = ""
         if receiver.held != was:
             self.machine.note_pause()
-            self._save(self.machine.trust.unsaved)
+            self.instructions.save_news()
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(self._vouched_s(), uptime_s) if must_ping else None
@@ -333,50 +349,9 @@ class RoundClient:
         if timetable.earliest_round(now_s) <= opened.round <= timetable.latest_round(now_s):
             self._usual_boot.note(_boot_s())
 
-    def _react(self, message: Instruction) -> FromFarm | None:
-        """Give the machine a message, save what it asks to, and only then return its reply."""
-        try:
-            save, reply = self.machine.received(self.moment(), message)
-        except Malformed as error:
-            if isinstance(message, SignedOutcome):
-                self.outcome_trouble = str(error)
-            self._leave_unanswered(message, str(error))
-            self._save(self.machine.trust.unsaved)
-            return None
-        self._log_discarded()
-        if not self._save(save) and not isinstance(
-            message, Open
-        ):  # An update rests on nothing that is saved.
-            self._leave_unanswered(message, self.save_trouble)
-            return None
-        if reply and isinstance(message, SignedOutcome):
-            self.outcome_trouble = ""
-        if save and self.machine.outcome and isinstance(message, SignedOutcome):
-            self._on_saved(self.machine.outcome)
-        return reply
-
-    def _save(self, saved: Saved | None) -> bool:
-        """Write any new state, and tell the machine. Returns whether nothing failed."""
-        if saved:
-            try:
-                self._writer.run(self._disk.save, saved)
-            except OSError as error:
-                self.save_trouble = str(error)
-                return False
-            self.machine.saved(self.moment(), saved)
-            self.save_trouble = ""
-        return True
-
-    def _leave_unanswered(self, message: Instruction, why: str) -> None:
-        log.error("not answering a %s: %s", type(message).__name__, why)
-        if isinstance(message, Check):
-            self.machine.limits.check_refusal = why
-            self.news.set()
-
-    def _log_discarded(self) -> None:
-        if self.machine.trust.discarded:
-            log.error("discarding %s", self.machine.trust.discarded)
-            self.machine.trust.discarded = ""
+    def _send_later(self, reply: FromFarm) -> None:
+        self._sending.add(task := asyncio.create_task(self.link.send(reply)))
+        task.add_done_callback(self._sending.discard)
 
     def moment(self) -> Clocks:
         """The present time, by both clocks."""

@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode_json, encode_json
-from lowmere.farm.impatient_writer import ImpatientWriter
+from lowmere.farm.background_writer import BackgroundWriter
 from lowmere.runtime.clock import MAX_SKEW_S
 from lowmere.runtime.files import write_atomically
 
@@ -33,9 +33,11 @@ class _Noted(Struct, frozen=True):
 class UsualBoot:
     """The file `boot.json` in a farm's data folder. `present_boot_s` gives the boot by our clock now."""
 
-    def __init__(self, folder: Path, present_boot_s: Callable[[], float]) -> None:
+    def __init__(
+        self, folder: Path, present_boot_s: Callable[[], float], writer: BackgroundWriter | None = None
+    ) -> None:
         self._path, self._present_boot_s = folder / "boot.json", present_boot_s
-        self._writer = ImpatientWriter()
+        self._writer = writer
         self.boot_s = self._saved_s = math.inf  # until it is known
         self.owners_boot_s: float | None = None  # only while our clock is known to be wrong
         with contextlib.suppress(OSError, Malformed):
@@ -61,6 +63,6 @@ class UsualBoot:
         try:
             noted = encode_json(_Noted(BOOT_ID.read_text(), usual_s, boot_s, skew_s))
             write: Callable[[Path, bytes], object] = write_atomically if must_last else Path.write_bytes
-            self._writer.queued(write)(self._path, noted)
+            (self._writer.deferred(write) if self._writer else write)(self._path, noted)
         except OSError as error:
             log.warning("can't keep the time of this boot: %s", error)

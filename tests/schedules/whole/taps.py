@@ -14,6 +14,7 @@ from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.farm.state import Identity
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.messages import Instruction, to_farm
+from lowmere.farm.instructions import InstructionHandler
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.state_file import StateFile
 from lowmere.replica.link.gateway import unframe
@@ -24,9 +25,11 @@ from tests.schedules.whole.events import Forgets, Keyed, Logged
 from tests.schedules.whole.machines import PROCESS
 
 
-def _boot_a_copy(client: RoundClient, record: Callable[[NamedTuple], None]) -> None:
+def _boot_a_copy(handler: InstructionHandler, record: Callable[[NamedTuple], None]) -> None:
+    if handler.is_saving or handler.save_trouble:
+        return
     try:
-        assert_a_boot_loosens_nothing(client.machine, client._disk.load(), client.moment())
+        assert_a_boot_loosens_nothing(handler._machine, handler._disk.load(), handler._moment())
     except AssertionError as error:
         record(Forgets(str(error)))
 
@@ -72,9 +75,13 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
     def hear(client: RoundClient, message: object, hear=RoundClient.hear) -> object:
         record(FarmHeard(PROCESS.get().machine.name, message))
         reply = hear(client, message)
-        if isinstance(message, Instruction) and not client.save_trouble:
-            _boot_a_copy(client, record)
+        if isinstance(message, Instruction):
+            _boot_a_copy(client.instructions, record)
         return reply
+
+    def go_on(handler: InstructionHandler, *save: object, go_on=InstructionHandler._go_on) -> None:
+        go_on(handler, *save)
+        _boot_a_copy(handler, record)
 
     def save(file: StateFile, saved: object, save=StateFile.save) -> None:
         save(file, saved)
@@ -102,6 +109,7 @@ def overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
         patch.object(RelayedSession, "write", write),
         _datagrams_overheard(record),
         patch.object(RoundClient, "hear", hear),
+        patch.object(InstructionHandler, "_go_on", go_on),
         patch.object(StateFile, "save", save),
         patch.object(Trust, "use_keys", use_keys),
         patch("lowmere.farm.app.dialler", recording_dialler),
