@@ -6,6 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from lowmere.store.backup import unpack
@@ -128,6 +129,26 @@ def first_answer(coop: Coop, token: str, replica: int = 0) -> int:
             return status != 503 and status
 
     return eventually(answer)
+
+
+@pytest.mark.parametrize("is_whole_folder", [False, True])
+def test_a_lone_replica_catches_up_if_its_etcd_alone_comes_back_on_older_files(tmp_path, is_whole_folder):
+    with coop_with_copies(tmp_path, 1) as coop:
+        (replica,), token = coop.replicas, coop.ask("operators", "add", "leaver")["token"]
+        main, files = psutil.Process(replica.process.pid), replica.disk / "etcd"
+        (etcd,) = (each for each in main.children() if each.name() == "etcd")
+        main.suspend()  # so that it can't have seen the log grow
+        etcd.suspend()
+        shutil.copytree(files, tmp_path / "image")
+        etcd.resume()
+        coop.ask("operators", "remove", "leaver")
+        etcd.kill()
+        eventually(lambda: etcd.status() == psutil.STATUS_ZOMBIE)
+        if is_whole_folder:
+            shutil.rmtree(files)
+        shutil.copytree(tmp_path / "image", files, dirs_exist_ok=True)
+        main.resume()
+        assert first_answer(coop, token) == 401
 
 
 def test_a_lone_replica_on_the_folder_that_it_was_installed_from_catches_up(tmp_path):

@@ -168,3 +168,12 @@ async def test_real_etcd_answers_shared_requests_tables_and_a_change_to_ten_thou
         await client.txn((), [Delete(keys[5])])
         await refresh(client, table)
         assert len(table.rows) == 9999 and (table.rows["0"], table.rows["1"]) == (b"new", b"")
+
+
+async def test_a_deletion_shares_no_request_with_a_put_that_a_full_store_would_refuse():
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((client := Gateway()).close)
+        writes = Put("/a/x", b""), Delete("/a/y"), Put("/b/x", b""), Delete("/b/y")
+        await asyncio.gather(*(client.txn((), [each]) for each in writes))
+    kinds = [[name for each in request["success"] for name in each] for request in client.requests]
+    assert sorted(kinds) == [["request_delete_range"] * 2, ["request_put"] * 2]

@@ -10,12 +10,17 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.settings import Settings
+from lowmere.replica import history
 from lowmere.replica.monitoring.diagnosis import _replica_faults
 from lowmere.replica.monitoring.monitor import _replica
-from lowmere.store.client import Put, StoreUnavailable
+from lowmere.store import layout
+from lowmere.store.client import Put, StoreUnavailable, under
 from lowmere.store.etcd.disk import MemberDisk
-from lowmere.store.etcd.quota import make_room
-from tests.store.cluster import PATIENCE_S, Cluster, started_cluster
+from lowmere.store.etcd.quota import ROOMY, make_room
+from tests.deployment.coop import in_background
+from tests.store.cluster import PATIENCE_S, Cluster, answered, started_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -78,3 +83,22 @@ async def test_a_store_that_is_really_full_says_so_and_heals_with_a_larger_quota
         cluster.start(*cluster.all)
         await cluster.check()
         await cluster.until(lambda status: not status.is_full, *cluster.all)
+
+
+async def test_a_store_that_old_history_has_filled_moves_it_out(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(history, "FIRST_SWEEP_S", history.SWEEP_S)
+    monkeypatch.setattr(history, "RETRY_S", 0.2)
+    async with started_cluster(tmp_path, 1, quota_bytes=(quota_bytes := 4 * QUOTA_BYTES)) as cluster:
+        while cluster.writers:
+            cluster.writers.pop().cancel()
+        client, keys, block = cluster.clients[0], layout.FeederKeys("feeder"), 2**16
+        await answered(lambda: client.txn((), [Put(layout.SETTINGS, encode(Settings(0.0)))]))
+        for round in range(int((ROOMY + 0.03) * quota_bytes / block)):
+            evidence = Put(keys.evidence(round), os.urandom(block - 1000))
+            await answered(lambda evidence=evidence: client.txn((), [evidence]))
+        await overfill(cluster)
+        ours = history.History(SimpleNamespace(member=cluster.configs[0], outside_copy=None))
+        async with in_background(ours._sweep(client)), asyncio.timeout(PATIENCE_S):
+            while len(await cluster.read(0, replace(under(layout.EVIDENCE), keys_only=True))) > 48:
+                await asyncio.sleep(0.1)
+        await cluster.check()

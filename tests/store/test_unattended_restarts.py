@@ -39,6 +39,23 @@ async def test_two_go_on_with_writes_that_only_a_failing_etcds_log_holds(tmp_pat
         await cluster.check()
 
 
+async def test_two_go_on_though_their_logs_end_before_a_failing_etcds_snapshot(tmp_path: Path) -> None:
+    async with started_cluster(tmp_path, 3, snapshot_entries=100) as cluster:
+        old = cluster.copy_disk(1)
+        cluster.kill(0)
+        await cluster.write(2, 350)
+        cluster.kill(1, 2)
+        cluster.swap_disk(1, old)
+        *lagging, best = (wal.read_log(MemberDisk(config).wal_dir) for config in cluster.configs)
+        assert max(each.last_index for each in lagging) < best.snapshot_index
+        break_etcd(cluster, 2, "false")
+        cluster.start(0, 1, 2)
+        await cluster.check(0, 1)
+        cluster.kill(0, 1)  # What they were given must also outlast a restart.
+        cluster.start(0, 1)
+        await cluster.check(0, 1)
+
+
 async def test_a_replica_that_lost_its_log_rejoins_though_another_was_leaving(tmp_path: Path) -> None:
     async with started_cluster(tmp_path, 3) as cluster:
         cluster.kill(2)

@@ -6,6 +6,7 @@ Every replica comes to hold every segment in both places, and mends a lost or da
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -34,6 +35,8 @@ from lowmere.store.client import (
 from lowmere.store.draws import KEPT_DAYS
 from lowmere.store.etcd.config import Peer
 from lowmere.store.etcd.member_list import current_peers
+from lowmere.store.etcd.membership import RaftProgress
+from lowmere.store.etcd.quota import ROOMY
 from lowmere.store.etcd.status import SupervisorClient
 from lowmere.store.pages import read_pages
 from lowmere.store.recovery_marker import marker_in
@@ -136,7 +139,7 @@ class History:
 
         archiver, wait_s, told = Archiver(client, self._member.name, names, self.hold), FIRST_SWEEP_S, ""
         while True:
-            await asyncio.sleep(wait_s)
+            await self._until_sweep_is_due(client, wait_s)
             wait_s = 6 * RETRY_S
             try:
                 (stored,) = await client.read(Get(layout.SETTINGS))
@@ -146,6 +149,15 @@ class History:
             except _TROUBLE as error:
                 if told != (told := str(error)):
                     log.warning("old history stays in the store for now: %s", error)
+
+    async def _until_sweep_is_due(self, client: Client, wait_s: float) -> None:
+        """Waits that long, unless the store is nearly full. Once it is full, it takes no sweep's writes."""
+        for _ in range(math.ceil(wait_s / RETRY_S)):
+            await asyncio.sleep(min(wait_s, RETRY_S))
+            with contextlib.suppress(StoreUnavailable):
+                progress = await client.call("maintenance/status", {}, RaftProgress)
+                if progress.used_bytes > ROOMY * self._member.quota_bytes and not progress.is_full:
+                    return
 
     async def _keep_filled(self, client: Client, folder: SegmentFolder) -> NoReturn:
         checked_s, told = time.monotonic(), ""

@@ -96,10 +96,10 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve,
         tasks.create_task((stop := PlannedStop()).run())
         supervisor = Supervisor(config.member, NO_QUORUM if config.outside_copy else "")
         tasks.create_task(supervisor.run())
-        while True:  # After a recovery, everything passes the gate again.
+        while True:  # If the store may have gone back, everything passes the gate again.
             serving = tasks.create_task(_serve(config, supervisor, stop, work, serve, sign, relay))
-            await supervisor.recovery_began.wait()
-            supervisor.recovery_began.clear()
+            await supervisor.store_may_be_older.wait()
+            supervisor.store_may_be_older.clear()
             serving.cancel()
             await asyncio.wait([serving])
             supervisor.set_copy_doubt(NO_QUORUM if config.outside_copy else "")

@@ -30,6 +30,7 @@ class _Kind(NamedTuple):
     """What transactions must have in common to share a request."""
 
     only_reads: bool
+    has_puts: bool  # A store that is over its quota refuses a request with any, but takes deletions.
     deadline_s: float
     is_witnessed: bool
 
@@ -52,7 +53,8 @@ class Batcher:
         only_reads = all("request_range" in each for each in request["success"] + request["failure"])
         if not _may_share(request, only_reads):
             return await self._send(request, deadline_s, is_witnessed)
-        kind = _Kind(only_reads, deadline_s, is_witnessed)
+        has_puts = any("request_put" in each for each in request["success"])
+        kind = _Kind(only_reads, has_puts, deadline_s, is_witnessed)
         if len(self._gathering.get(kind, ())) in (0, MOST_TOGETHER):
             self._gathering[kind] = []
             self._tasks.add(task := asyncio.create_task(self._gather(kind, self._gathering[kind])))

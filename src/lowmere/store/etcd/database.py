@@ -34,26 +34,31 @@ def check_snapshots(snap_dir: Path, log: Log) -> None:
     A later file is one that a crash may have cut short, and etcd has no need of it.
     """
     for file in snap_dir.glob(f"*-{log.snapshot_index:016x}.snap"):
-        content = file.read_bytes()
-        try:
-            snapshot = ProtobufMessage(content)
-        except ValueError:
-            snapshot = ProtobufMessage(b"")
-        if not snapshot.blob(2) or crc32c(0, snapshot.blob(2)) != snapshot.number(1):
-            raise Damaged(f"{file.name} fails its checksum")
+        check_snapshot(file.name, file.read_bytes())
 
 
-def check_database(file: Path, log: Log | None = None) -> None:
-    """Raises Damaged if the database is unsound, or holds entries that the log has lost."""
+def check_snapshot(name: str, content: bytes) -> None:
+    """Raises Damaged if a snapshot's file fails its checksum."""
+    try:
+        snapshot = ProtobufMessage(content)
+    except ValueError:
+        snapshot = ProtobufMessage(b"")
+    if not snapshot.blob(2) or crc32c(0, snapshot.blob(2)) != snapshot.number(1):
+        raise Damaged(f"{name} fails its checksum")
+
+
+def check_database(file: Path, log: Log | None = None) -> int:
+    """The last entry that it has applied. Raises Damaged if it is unsound, or the log has lost that entry."""
     try:
         with file.open("rb") as stream:
             applied = _check(_Tree(stream))
     except FileNotFoundError:
-        return  # etcd makes it again from the log, or else fails.
+        return 0  # etcd makes it again from the log, or else fails.
     except (ValueError, struct.error, RecursionError) as error:
         raise Damaged(f"in {file.name}, {error}") from None
     if log and applied > log.last_index:
         raise Damaged(f"{file.name} has applied entry {applied}, but the log ends at {log.last_index}")
+    return applied
 
 
 def read_into(replay: Replay, file: Path) -> int:

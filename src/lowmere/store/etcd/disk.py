@@ -65,7 +65,7 @@ class MemberDisk:
         self.root = Path(config.data_dir)
         self.etcd_dir = self.root / "etcd"
         self.wal_dir = self.etcd_dir / "member" / "wal"
-        self._snap_dir = self.etcd_dir / "member" / "snap"
+        self.snap_dir = self.etcd_dir / "member" / "snap"
         self._mark = self.root / "create"
         self._owner = self.root / "owner.json"
         self.proof_holder = self.root / "proof-holder"
@@ -141,8 +141,8 @@ class MemberDisk:
             if (log := wal.read_log(self.wal_dir, check_all=not is_running)) and not is_running:
                 if self._read_owner() is None:
                     raise Damaged(f"{self._owner.name} is missing or fails its checksum")
-                check_snapshots(self._snap_dir, log)
-                check_database(self._snap_dir / "db", log)
+                check_snapshots(self.snap_dir, log)
+                check_database(self.snap_dir / "db", log)
         except Damaged as error:
             return Contents(damage=str(error))
         except OSError as error:
@@ -156,7 +156,7 @@ class MemberDisk:
         if (commit, keys) not in self._logged:
             wanted = [key.encode() for key in keys]
             try:
-                replay, file = Replay(wanted), self._database_to_start_from()
+                replay, file = Replay(wanted), self.database_to_start_from()
                 applied = read_into(replay, file) if file.exists() else 0
                 for request in wal.requests_between(self.wal_dir, applied, commit):
                     replay.apply(request)
@@ -166,11 +166,15 @@ class MemberDisk:
             self._logged[commit, keys] = [without_checksum(key, values.get(key, b"")) for key in wanted]
         return self._logged[commit, keys]
 
-    def _database_to_start_from(self) -> Path:
+    def received_database(self, snapshot_index: int) -> Path:
+        """Where etcd looks for the database that came with a snapshot."""
+        return self.snap_dir / f"{snapshot_index:016x}.snap.db"
+
+    def database_to_start_from(self) -> Path:
         """etcd first installs one that came with the log's snapshot, if it died before it could."""
-        received = self._snap_dir / f"{wal.snapshot_index(self.wal_dir):016x}.snap.db"
+        received = self.received_database(wal.start_of(self.wal_dir).index)
         if not received.exists():
-            return self._snap_dir / "db"
+            return self.snap_dir / "db"
         check_database(received)
         return received
 
@@ -179,8 +183,8 @@ class MemberDisk:
 
         Before 3.5.37 etcd does not, so a power cut could bring the old file back, without the later writes.
         """
-        if (changed_ns := self._snap_dir.stat().st_mtime_ns) != self._synced_ns:
-            sync_folder(self._snap_dir)
+        if (changed_ns := self.snap_dir.stat().st_mtime_ns) != self._synced_ns:
+            sync_folder(self.snap_dir)
             # File times are coarse, so a change in the same instant as the last would not show.
             self._synced_ns = changed_ns if abs(time.time_ns() - changed_ns) > 10**9 else 0
 

@@ -88,6 +88,7 @@ class RaftProgress(Struct, frozen=True):
     commit: int = field(default=0, name="raftIndex")
     applied: int = field(default=0, name="raftAppliedIndex")
     size_bytes: int = field(default=0, name="dbSize")
+    used_bytes: int = field(default=0, name="dbSizeInUse")
     errors: tuple[str, ...] = ()
 
     @property

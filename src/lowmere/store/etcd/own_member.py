@@ -5,7 +5,7 @@ import contextlib
 import logging
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from importlib.metadata import version
 
@@ -73,6 +73,8 @@ class OwnMember:
         self.private_port: int | None = None  # that a damaged member listens on, where no client looks
         self.reached = 0  # the index that the running member's log is known to have reached
         self.upkeep = Upkeep(config, self.disk, self.admin, lambda: self.status)
+        # A slightly older copy of its files passes every check, and no other member can tell.
+        self.on_lone_exit: Callable[[], None] = lambda: None
         self.failures = 0
         self.failure = ""
         self.retry_s = 0.0
@@ -250,6 +252,8 @@ class OwnMember:
         sentence = f"etcd exited with code {code} and will be started again; see {self.etcd.log_path}."
         if code < 0 and self._has_voted:
             self._killed_at = self.reached
+        if self._has_voted and not self.others:
+            self.on_lone_exit()
         self._forget_etcd()
         if code >= 0:  # A signal says nothing about the disk.
             self.count_failure(sentence)

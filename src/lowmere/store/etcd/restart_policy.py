@@ -63,7 +63,7 @@ def _level(me: Status, best: Status, everyone: list[Status]) -> NextStep | None:
         each.name: replace(each, log=replace(log, member_id=each.log.member_id))
         for each in _holders(everyone, best.recovery_epoch, log.voters)
         if each.state == "waiting" and not each.is_failing and is_ahead(best, each)
-        if each.log and each.log.last_index >= log.snapshot_index
+        if each.log
     }
     after = [levelled.get(each.name, each) for each in everyone]
     if not levelled or (isinstance(_starters(after), NextStep) and not _starts_once_decided(after)):

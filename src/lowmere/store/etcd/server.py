@@ -25,6 +25,7 @@ from lowmere.store.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.store.etcd.connections import ReplicaLimiter
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.recovery import SupervisorCommand
+from lowmere.store.etcd.snapshot_copy import send_database, send_snapshot
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.wal_records import Damaged
 from lowmere.store.segments import DIGEST, SegmentFolder
@@ -124,8 +125,10 @@ async def serve(
             response = await handler(request)
         else:  # The list is no secret, and tells an old machine that it was replaced.
             response = web.Response(status=403, text="this key is not known to be in the replica list")
-        response.headers.update(keys.list_cache.headers() if keys.list_cache else {})
         return response
+
+    async def add_list(_: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update(keys.list_cache.headers() if keys.list_cache else {})
 
     async def answer(_: web.Request) -> web.Response:
         return web.Response(body=encode_json(status()), content_type="application/json")
@@ -144,7 +147,10 @@ async def serve(
     app = web.Application(middlewares=[listed_only])
     app.add_routes([web.get("/status", answer), web.post("/order", take_order)])
     app.router.add_get("/log/{after}", partial(_send_tail, config))
+    app.router.add_get("/snapshot", partial(send_snapshot, MemberDisk(config)))
+    app.router.add_get("/database", partial(send_database, MemberDisk(config)))
     app.router.add_get(f"/history/{{kind:[a-z]+}}/{{digest:{DIGEST}}}", partial(_send_segment, config))
+    app.on_response_prepare.append(add_list)
     app.on_shutdown.append(stop_listening)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()

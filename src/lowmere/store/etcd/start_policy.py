@@ -7,7 +7,8 @@ a disk is trusted only with the proof of `resume.py`. Any other stopped member h
 - Nobody has: once every replica answers, exactly a majority runs, the most advanced log among them.
   They can elect nobody without that log's vote, so nobody who lacks a confirmed write. If a change of voters
   that the log leaves undecided is in the way, the log is committed first, as its election would have it.
-  If its own member can't run or stand, stopped members first copy what they lack of it.
+  If its own member can't run or stand, stopped members first copy what they lack of it, and its snapshot
+  if their own logs end before that.
 - Every replica is marked as new and none has been in an election: found the cluster.
 
 A disk that fails its checks reports no log, and so is treated as an empty one. A running member whose

@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Iterable
 from functools import cache
-from typing import ClassVar, Literal, Self, cast
+from typing import BinaryIO, ClassVar, Literal, Self, cast
 
 import aiohttp
 from msgspec import Struct
@@ -90,12 +90,29 @@ class SupervisorClient:
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
 
-    async def fetch(self, url: str, order: Struct | None = None, name: str = "", query: bytes = b"") -> bytes:
-        """The answer at a URL of the replica called `name`, or of any listed one. `query` is a GET's body."""
+    async def fetch(
+        self,
+        url: str,
+        order: Struct | None = None,
+        name: str = "",
+        query: bytes = b"",
+        save_to: BinaryIO | None = None,
+    ) -> bytes:
+        """The answer at a URL of the replica called `name`, or of any listed one. `query` is a GET's body.
+
+        With `save_to`, the answer is written there instead, and the deadline is for each part of it.
+        """
         method, body = ("GET", query or None) if order is None else ("POST", encode_json(order))
         headers = self._kept.headers() if self._kept else {}
+        timeout = self._session.timeout
+        if save_to:
+            timeout = aiohttp.ClientTimeout(connect=timeout.total, sock_read=timeout.total)
         try:
-            async with self._session.request(method, url, data=body, headers=headers) as response:
+            async with self._session.request(
+                method, url, data=body, headers=headers, timeout=timeout
+            ) as response:
+                while save_to and response.status == 200 and (part := await response.content.readany()):
+                    save_to.write(part)
                 answer = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailable(f"{url} does not answer: {str(error) or 'timed out'}") from None

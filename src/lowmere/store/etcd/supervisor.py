@@ -12,7 +12,7 @@ from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.core.protocol.replica_list import SignedReplicaList
 from lowmere.store import layout
 from lowmere.store.client import BadRequest, StoreUnavailable
-from lowmere.store.etcd import quota, wal
+from lowmere.store.etcd import quota, snapshot_copy, wal
 from lowmere.store.etcd.config import MemberConfig, SetupError
 from lowmere.store.etcd.copies import CopyInDoubt
 from lowmere.store.etcd.member_list import UNKNOWN, MemberList, PushMemberList, newest
@@ -59,7 +59,10 @@ class Supervisor:
         with contextlib.suppress(OSError):  # A disk that can't be written never votes.
             self._history.mark(is_filled=False)  # It may be an old one.
         self.unresponsive: set[str] = set()  # as in the status; the launcher keeps it
-        self.recovery_began = asyncio.Event()  # The store may then have gone back.
+        # Set when a recovery begins, and when a lone member that has an outside copy has ended by itself.
+        self.store_may_be_older = asyncio.Event()
+        if copy_doubt:
+            self._own.on_lone_exit = self.store_may_be_older.set
         self._turn_lock = asyncio.Lock()
         self._proofs = HeldProofs()
         self._swept = 0  # the last member list found to have no member of a removed replica
@@ -290,6 +293,8 @@ class Supervisor:
             if not (source and source.log):
                 return await asyncio.to_thread(wal.commit_all, own.disk.wal_dir, ours)
             async with SupervisorClient.of(self._config, STEP_DEADLINE_S) as link:
+                if ours.last_index < source.log.snapshot_index:  # The next turn copies the rest.
+                    return await snapshot_copy.install(own.disk, link, own.peer(source.name), source.log)
                 url = f"{own.peer(source.name).supervisor_url}/log/{ours.commit}"
                 tail = decode(await link.fetch(url, name=source.name), wal.Tail)
             await asyncio.to_thread(wal.extend, own.disk.wal_dir, tail, source.log)
@@ -362,7 +367,7 @@ class Supervisor:
             own.disk.set_aside(order.recovery_epoch)
         else:
             raise SetupError("This replica has no log to recover from.")
-        self.recovery_began.set()
+        self.store_may_be_older.set()
         self._halted_until_s, own.sponsor, own.failures = 0.0, "", 0
         own.status = replace(own.status, recovery_epoch=order.recovery_epoch, log=None)
         own.start(order.peer_urls if isinstance(order, Follow) else ())

@@ -50,6 +50,14 @@ class Tail(Struct, frozen=True):
     commit: int
 
 
+class Start(Struct, frozen=True):
+    """The snapshot that a log starts from."""
+
+    index: int  # of its last entry
+    term: int
+    members: bytes  # raftpb.ConfState
+
+
 def segments(wal_dir: Path) -> list[Path]:
     """The log's files, oldest first."""
     return sorted(wal_dir.glob("*.wal"))
@@ -107,9 +115,10 @@ def requests_between(wal_dir: Path, after: int, up_to: int) -> Iterator[bytes]:
             yield entry.blob(4)
 
 
-def snapshot_index(wal_dir: Path) -> int:
-    """The last entry of the snapshot that the log starts from."""
-    return _read_tail(_records_backwards(segments(wal_dir)))[1].number(1)
+def start_of(wal_dir: Path) -> Start:
+    """The snapshot that the log starts from."""
+    snapshot = _read_tail(_records_backwards(segments(wal_dir)))[1]
+    return Start(snapshot.number(1), snapshot.number(2), snapshot.blob(3))
 
 
 def _records_backwards(files: list[Path]) -> Iterator[WalRecord]:
@@ -201,6 +210,16 @@ def extend(wal_dir: Path, tail: Tail, source: Log) -> None:
     new = [(ENTRY, each) for each in tail.entries[first - tail.after - 1 :]]
     commit = max(state.number(3), min(tail.commit, end))
     append_records(files[-1], [*new, (STATE, encode(term, vote, commit))])
+
+
+def start_afresh(wal_dir: Path, start: Start, source: Log) -> None:
+    """Makes a stopped member's log start from a later snapshot, of the `source` log, whose files it has."""
+    state, snapshot, entries = _read_tail(_records_backwards(files := segments(wal_dir)))
+    if max(_terms(snapshot, entries)) >= start.index:
+        raise ValueError("that snapshot is no later than this log")
+    term, vote = max((state.number(1), state.number(2)), (source.last_term, 0))
+    append_records(files[-1], [(SNAPSHOT, encode(start.index, start.term, start.members))])
+    append_records(files[-1], [(STATE, encode(term, vote, start.index))])  # Only this makes it count.
 
 
 def _terms(snapshot: ProtobufMessage, entries: list[ProtobufMessage]) -> dict[int, int]:
