@@ -25,14 +25,16 @@ from lowmere.store import copy_notes, layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import read_store, unpack
 from lowmere.store.catalogue import Bootstrap, found
-from lowmere.store.client import Delete, Put
+from lowmere.store.client import Delete, Get, Put
 from lowmere.store.copy_notes import CopyNote
 from lowmere.store.divergence import has_lost
 from lowmere.store.draws import add_draws
 from lowmere.store.feeder_log import Tip, withdraw_future_rounds
+from lowmere.store.recovery_marker import marker_in
 from lowmere.store.votes import read_head
 from tests.coordinator.test_proof import draw
 from tests.deployment.coop import FEEDER, in_background, until
+from tests.open_bugs import still_open
 from tests.protocol.replicas import credentials
 from tests.protocol.test_signer import KEYS, A, Cluster
 from tests.protocol.world import SETTINGS, SIGNING, World
@@ -287,3 +289,36 @@ async def test_history_that_has_expired_leaves_the_copy_within_a_quarter_hour(tm
     async with in_background(outside.follow()):
         await until(lambda: unpack((tmp_path / "a").read_bytes()).values == whole, 20)
     assert not list(tmp_path.glob("*.kept-*"))
+
+
+async def first_round_after_a_rollback(configs, image, clock) -> int:
+    for config in configs:
+        await catch_up(config, image, clock, 0)
+    return marker_in(*await image.read(Get(layout.GAP))).first_round
+
+
+async def copy_an_open_round(folder: Path, store) -> list:
+    """The configs of three replicas whose copies saw round 1 open, and take some updates."""
+    store.put(KEYS.tip, encode(Tip(round=1, number=1)))
+    for config in (configs := with_copies(folder, 3)):
+        await OutsideCopy(config, store, store.clock).catch_up()
+    return configs
+
+
+@still_open("a round is skipped, with its receipts, if every disk is rolled back while it is open")
+async def test_a_round_that_gave_receipts_goes_on_after_every_disk_is_rolled_back(tmp_path, store):
+    image = copy.deepcopy(store)
+    configs = await copy_an_open_round(tmp_path, store)
+    assert await first_round_after_a_rollback(configs, image, store.clock) == 1
+
+
+async def test_a_round_that_published_after_the_copies_failed_is_not_run_again(tmp_path, store):
+    """The disks and the copies are then just as in the test above."""
+    image = copy.deepcopy(store)
+    configs = await copy_an_open_round(tmp_path, store)
+    for name in "abc":
+        store.put(layout.COPIES + name, encode(CopyNote(time.time(), failure="no room")))
+    store.decide(1)
+    for signer in 2 * store.new_signers("abc"):
+        await signer._look()
+    assert await store.version() == 1 < await first_round_after_a_rollback(configs, image, store.clock)
