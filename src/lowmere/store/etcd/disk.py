@@ -11,6 +11,7 @@ unproved       etcd was once started without proof that this disk was current
 outside-copy   where this replica has written its `outside_copy`
 history/       old changes, evidence, draws and digests that have left the store; see segments.py
 farm-keys      each farm's latest keys, as this replica has seen them
+logouts        logouts from the page that are yet to be stored
 signed.json    the last outcome that this replica signed for each feeder
 etcd.log
 db.copy        a database, while it is being checked
