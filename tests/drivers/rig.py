@@ -24,8 +24,8 @@ def blocks(page, language):
     return re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
 
 
-def driver_for(table, folder=Path(), shadow=False, clock=None):
-    return open_driver(table, DriverContext(SITE, folder, shadow, clock or WallClock()))
+def driver_for(table, folder=Path(), shadow=False, clock=None, data_dir=None):
+    return open_driver(table, DriverContext(SITE, folder, shadow, clock or WallClock(), data_dir=data_dir))
 
 
 @contextlib.asynccontextmanager

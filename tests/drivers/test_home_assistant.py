@@ -17,6 +17,7 @@ from lowmere.runtime.clock import WallClock
 from tests.devices.home_assistant import SETPOINT, WATCHDOG, HomeAssistant
 from tests.drivers.rig import SITE, blocks, charging_process, driver_for, opened, read_until, until
 from tests.farm.farmer import farm_with_a_past
+from tests.open_bugs import still_open
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
@@ -176,6 +177,15 @@ async def test_a_solar_limit_lapses_to_a_resting_value_that_is_within_the_fallba
         with pytest.raises(OSError, match="to 10 or less"):
             await driver.limit_solar(40, 5, 60)
         assert float(home.state(limit["entity"])) <= 20
+
+
+@still_open("the watchdog has one resting value, which must be under the lowest fallback")
+async def test_a_solar_limit_lapses_to_the_fallback_itself(home):
+    limit = {"entity": "input_number.solar_limit", "rated_kw": 50}
+    async with opened(home.driver_table | {"solar_limit": limit}) as driver:
+        await driver.limit_solar(15, math.inf, 2)
+        await until(lambda: float(home.state(limit["entity"])) != 30)
+        assert float(home.state(limit["entity"])) == 100
 
 
 async def test_the_pages_figures_become_sensors_and_return_if_they_are_forgotten(home, tmp_path, monkeypatch):

@@ -8,6 +8,7 @@ import tomllib
 from contextlib import nullcontext, suppress
 from functools import partial
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from pymodbus.client import ModbusTcpClient
@@ -21,6 +22,7 @@ from lowmere.core.grid.site import USUAL_TIMEOUT_S
 from lowmere.core.live.ledger import GRANT_LIFE_S
 from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.devices.batteries.modbus import PROFILES, read_profile
+from lowmere.farm.going_live import fingerprint
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
@@ -432,3 +434,22 @@ async def test_a_device_that_is_stopped_by_its_mode_and_never_shows_a_zero_runs_
         await driver.stop_battery()
         await driver.command(-5, 15)
         assert acme.values[1, HOLDING, 206] == [2]
+
+
+@pytest.mark.parametrize(
+    ("profile", "released"),
+    [
+        ("huawei-luna", "6bcc3bf27f9b0aaf"),
+        ("sma-storage", "2da387a1394dacae"),
+        ("solaredge-storedge", "f9522f426dd92b35"),
+        ("victron-ess", "c67c1815a68332a6"),
+    ],
+)
+def test_a_pass_for_an_included_profile_has_the_fingerprint_that_release_0_7_0_gave_it(
+    tmp_path, profile, released
+):
+    """Otherwise no live farm would start after an upgrade, or after a rollback."""
+    site = {"site_id": "a", "share_kw": 60, "battery": msgspec.to_builtins(SITE.battery)}
+    driver = {"kind": "modbus", "profile": profile, "host": "h"}
+    (path := tmp_path / "farm.toml").write_bytes(msgspec.toml.encode({"site": site, "driver": driver}))
+    assert fingerprint(path).startswith(released)

@@ -8,6 +8,7 @@ import time
 import pytest
 from pytest import approx
 
+from lowmere.devices.batteries.mqtt_retained import RetainedCopy
 from lowmere.runtime.pki.authority import Authority
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.drivers.rig import charging_process, opened, read_until, until
@@ -174,6 +175,32 @@ async def test_the_reserve_is_sent_until_the_inverter_reports_it(farm):
         assert await driver.set_reserve(41) == 0
 
 
+async def test_a_reserve_that_is_sent_on_change_outlasts_a_broker_that_keeps_nothing(broker, farm):
+    farm.publish("reserve", "21", retain=True)
+    await drained(farm)
+    async with opened(farm.driver_table | {"reserve": {"topic": "reserve", "unit": "%"}}) as driver:
+        await read_until(driver, all_heard)
+        assert await driver.read_reserve() == 42
+        broker.kill()
+        await until(lambda: not driver._driver._client)
+        broker.start()
+        await read_until(driver, all_heard)
+        assert await driver.set_reserve(41) == 42
+
+
+async def test_a_reserve_that_is_sent_on_change_outlasts_a_restart_of_the_controller_too(
+    farm, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("lowmere.devices.batteries.mqtt_retained.WRITE_GAP_S", 0.1)
+    table = farm.driver_table | {"reserve": {"topic": "reserve", "unit": "%"}}
+    async with opened(table, data_dir=tmp_path) as driver:
+        await driver.read()
+        farm.publish("reserve", "21")  # which the broker does not keep
+        await until(lambda: "reserve reserve" in RetainedCopy(tmp_path).payloads)
+    async with opened(table, data_dir=tmp_path) as driver:
+        assert await driver.read_reserve() == 42
+
+
 async def test_the_reserve_is_sent_once_though_the_broker_kept_a_report_of_it(farm):
     reserve = {"topic": "reserve", "unit": "%", "set_topic": "reserve/set"}
     farm.publish("reserve", "21", retain=True)
@@ -311,9 +338,10 @@ async def test_a_solar_limit_says_when_it_lapses_or_else_keeps_to_its_fallback(f
         async with opened(farm.driver_table | {"solar_limit": table}) as driver:
             await driver.limit_solar(math.inf, 10.2, 15)
     await drained(farm)
-    leased, bare = (json.loads(message.payload) for message in heard_on(farm, "panels/limit"))
+    leased, closing, *bare = (json.loads(message.payload) for message in heard_on(farm, "panels/limit"))
+    assert closing["power"] == closing["fallback"] == 20
     assert leased == {"power": 100, "fallback": 20, "hold_s": 15, "expires_s": approx(time.time(), abs=60)}
-    assert bare == 10_200
+    assert bare == [10_200] * 2
 
 
 async def test_a_charge_that_is_sent_only_on_change_outlasts_a_broker_that_forgets_it(broker, farm):

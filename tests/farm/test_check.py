@@ -425,3 +425,41 @@ def test_a_config_that_root_edits_keeps_its_owner(tmp_path):
     os.chown(config := farm_toml(tmp_path), 1234, 1234)
     edit_config(config, str.strip)
     assert config.stat().st_uid == 1234
+
+
+async def test_a_battery_that_ignores_the_stop_which_follows_a_fault_fails():
+    with pytest.raises(Failed, match="told to stop, the battery still ran"):
+        await checked(Installation(stop_battery=AsyncMock()))
+
+
+async def test_a_command_that_fails_now_and_then_is_sent_again():
+    class Busy(Installation):
+        async def command(self, battery_kw, hold_s):
+            if not next(count) % 25:
+                raise OSError("busy")
+            await super().command(battery_kw, hold_s)
+
+    count = itertools.count()
+    assert "timeout    it had stopped" in await checked(Busy())
+
+
+class Curtailing(Installation):
+    can_curtail, obeys, fallback_kw = True, True, None
+
+    async def limit_solar(self, limit_kw, fallback_kw, hold_s):
+        self.solar_kw, self.fallback_kw = limit_kw if self.obeys else self.solar_kw, fallback_kw
+
+
+@pytest.mark.parametrize(("has_export_cap", "fallback_kw"), [(False, math.inf), (True, 45)])
+async def test_the_limit_on_solar_is_tried_on_exported_sun_and_raises_no_limit_under_a_cap(
+    has_export_cap, fallback_kw
+):
+    said = await checked(site := Curtailing(solar_kw=45.0), has_export_cap=has_export_cap)
+    assert "limited to 22.5 kW, the panels gave 22.5 kW" in said and site.fallback_kw == fallback_kw
+
+
+async def test_a_solar_inverter_that_ignores_or_refuses_its_limit_does_not_pass():
+    with pytest.raises(Failed, match="the panels still gave 45"):
+        await checked(Curtailing(solar_kw=45.0, obeys=False))
+    with pytest.raises(Undecided, match="took no limit: refused"):
+        await checked(Curtailing(limit_solar=AsyncMock(side_effect=OSError("refused"))))

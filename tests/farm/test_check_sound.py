@@ -128,6 +128,27 @@ async def test_a_full_battery_that_is_nearly_all_backup_passes_and_keeps_it(back
         await checked(Draining(200.0, rounds=rounds, holds_reserve=False), site)
 
 
+@pytest.mark.parametrize("report_late_s", [0, 8])
+@pytest.mark.parametrize("step_kwh", [10.0, 20.0])
+async def test_a_reserve_that_is_rounded_up_past_the_charge_is_lowered_at_once(step_kwh, report_late_s):
+    class Coarse(Draining):
+        def true_kw(self, ago_s=0.0):
+            return 50.0 if self.reserve_kwh > self.true_kwh + 0.1 else super().true_kw(ago_s)
+
+        async def sleep_until(self, unix_s):
+            draws_kw.append(self.load_kw(self.time_s) + self.true_kw())
+            await super().sleep_until(unix_s)
+
+        async def set_reserve(self, backup_kwh):
+            self.reserve_kwh = step_kwh * math.ceil(backup_kwh / step_kwh)
+            reports.append((self.time_s + report_late_s, self.reserve_kwh))
+            return next(kwh for at_s, kwh in reversed(reports) if at_s <= self.time_s)
+
+    draws_kw, reports = [], [(0.0, 40.0)]
+    assert "reserve    it" in await checked(Coarse(103.0, load_kw=lambda _: 30.0))
+    assert sum(kw > SITE.import_kw for kw in draws_kw) <= bool(report_late_s), "samples, of a second each"
+
+
 async def test_a_backup_that_leaves_too_little_to_try_is_told_to_take_the_whole_battery():
     with pytest.raises(Undecided, match="backup_kwh"):
         await checked(Draining(200.0), replace(SITE, backup_kwh=199.95))

@@ -5,6 +5,7 @@ import pytest
 from tests.farm.rig import CHEAP_FIRST, Rig
 from tests.farm.test_cross_check import spoilt
 from tests.farm.test_doubts import ramp
+from tests.open_bugs import still_open
 
 
 async def shown(rig, seconds, load_kw):
@@ -38,6 +39,27 @@ async def test_a_stall_is_not_shown_while_the_battery_rests_and_is_back_with_an_
     if is_mended:
         ramp(rig, 100)
     assert set((await shown(rig, 120, 20))[0 if is_mended else 10 :]) == {not is_mended}
+
+
+async def test_a_battery_that_has_rested_since_it_stalled_is_said_to_be_untested_until_it_moves(rig):
+    await rig.run(60)
+    ramp(rig, 0)
+    rig.battery_kw = 0.0
+    await rig.run(300, 20)
+    await rig.run(1200, 0)
+    assert "not been tested since its fault" in (await rig.program.describe()).remark
+    ramp(rig, 100)
+    await rig.run(60, 20)
+    assert "tested" not in (await rig.program.describe()).remark
+
+
+@still_open("an idle battery that has been mended gives the same figures as one that has not")
+async def test_a_battery_that_ran_too_hard_and_was_mended_is_not_shown_as_faulty_while_it_rests(rig):
+    await rig.run(60)
+    ramp(rig, 0)
+    await rig.run(150, 0)
+    ramp(rig, 100)
+    assert not (await shown(rig, 300, 0))[-1]
 
 
 async def test_a_battery_that_ran_too_hard_is_shown_until_it_obeys_a_command_too_small_to_end_its_trial(rig):

@@ -8,7 +8,7 @@ from lowmere.core.control.decide import COMMAND_TIMEOUT_S
 from lowmere.core.grid.site import Site
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm.backup import covers_backup
-from lowmere.farm.commissioning_bench import FIRST_READING_S, METER_LAG_S, Bench
+from lowmere.farm.commissioning_bench import FIRST_READING_S, METER_LAG_S, SAMPLE_S, Bench
 from lowmere.farm.commissioning_readings import Failed, Undecided
 from lowmere.farm.gauge import GAUGE_REPORT_S, GAUGE_STEP, drained_kwh
 
@@ -39,8 +39,11 @@ async def try_reserve(bench: Bench, ask: Ask) -> None:
     await bench.give_back()
 
 
-async def set_reserve(bench: Bench, wanted_kwh: float) -> float:
-    """The reserve that the inverter reports, once it has had time to show the new one. Raises Undecided."""
+async def set_reserve(bench: Bench, wanted_kwh: float, most_kwh: float = math.inf) -> float:
+    """The reserve that the inverter reports, once it has had time to show the new one. Raises Undecided.
+
+    Above `most_kwh` the inverter would refill it. That is returned at once, and a refill as infinity.
+    """
     if not (set_kwh := getattr(bench.driver, "set_reserve", None)):
         raise Undecided(_UNREAD)
     until_s = bench.clock.uptime_s() + COMMAND_TIMEOUT_S
@@ -50,12 +53,17 @@ async def set_reserve(bench: Bench, wanted_kwh: float) -> float:
             kwh = float(await set_kwh(wanted_kwh))
             if is_last and not kwh:
                 raise Undecided(_UNREAD)
-            if -1e-6 <= (kwh - wanted_kwh) / bench.site.battery.kwh <= GAUGE_STEP or is_last:
+            if (
+                -1e-6 <= (kwh - wanted_kwh) / bench.site.battery.kwh <= GAUGE_STEP
+                or kwh > most_kwh
+                or is_last
+            ):
                 return kwh
         except OSError as error:
             if is_last:
                 raise Undecided(f"{_UNREAD} ({error})") from None
-        await bench.command(0.0)
+        if (await bench.command(0.0)).battery_kw > bench.tolerance_kw and most_kwh < math.inf:
+            return math.inf
 
 
 async def _raise(bench: Bench, idle: DeviceSample) -> float:
@@ -72,9 +80,12 @@ async def _raise(bench: Bench, idle: DeviceSample) -> float:
     levels = range(math.ceil(top_kwh / level_kwh) - 1, math.floor(site.backup_kwh / level_kwh), -1)
     tries_kwh = top_kwh, *(each * level_kwh for each in levels), site.backup_kwh
     for wanted_kwh, next_kwh in pairwise((*tries_kwh, site.backup_kwh * (1 - 1e-6))):
-        kwh = await set_reserve(bench, wanted_kwh)
-        is_rounded_past_charge = not has_room and kwh > stored_kwh + 1e-6 and wanted_kwh > site.backup_kwh
-        if kwh > next_kwh and not is_rounded_past_charge:
+        most_kwh = math.inf if has_room or wanted_kwh <= site.backup_kwh else stored_kwh + 1e-6
+        if (kwh := await set_reserve(bench, wanted_kwh, most_kwh)) > most_kwh:  # The driver rounded it up.
+            await set_reserve(bench, site.backup_kwh)
+            for _ in range(round(COMMAND_TIMEOUT_S / SAMPLE_S)):  # A late report must not spoil the next try.
+                await bench.command(0.0)
+        elif kwh > next_kwh:
             return kwh
     raise Undecided(
         f"the inverter's reserve stays at {_percent(site, kwh)}%, under the backup: raise it on the "

@@ -206,4 +206,7 @@ def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> Reser
             raise BadConfig(
                 "`driver` is missing: add a [driver] table, which says how to reach the meter and battery"
             )
-        return open_driver(config.driver, DriverContext(site, path.resolve().parent, config.shadow, clock))
+        farm = DriverContext(
+            site, path.resolve().parent, config.shadow, clock, data_dir=Path(config.data_dir)
+        )
+        return open_driver(config.driver, farm)

@@ -31,6 +31,7 @@ from lowmere.runtime.clock import INTERVAL_S, Clock
 log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
+_UNTESTED = "the battery has not been tested since its fault, and will be when it is next asked to run"
 
 
 class ControlLoop:
@@ -159,6 +160,8 @@ class ControlLoop:
             troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
+        if self._is_untested and not troubles.keys() & {"battery", "setpoint", "meter"}:
+            self.remark = self.remark or _UNTESTED
         await self._writer.sync()
         if interval != self._interval:
             self._interval = interval
@@ -208,6 +211,10 @@ class ControlLoop:
         is_refilling = bool(battery.control_state["is_refilling"])
         kw = asked_kw(battery.inputs, *figures, is_refilling, self._clock.now_s())
         return max(kw, got_kw), self.holder.in_words if kw > got_kw + LEAST_SHORT_KW else ""
+
+    @property
+    def _is_untested(self) -> bool:
+        return self.battery.response.has_stalled or self.battery.health.is_faulty
 
     @property
     def _has_own_programme(self) -> bool:

@@ -93,6 +93,7 @@ class BatteryResponse:
         self._charged_s = 0.0  # for which it was told to charge since the meter's figure last changed
         self._is_faint = False  # Its figure has moved to a thousandth of a setpoint, and stayed that small.
         self._stalls = _Stall("charge"), _Stall("discharge")
+        self.has_stalled = False  # and not moved since
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -156,7 +157,9 @@ class BatteryResponse:
                 stall.note(now_s, commanded_s, told_kw, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
+        self.has_stalled &= abs(sample.battery_kw) <= IDLE * site.battery.kw
         for stall in self._stalls:
+            self.has_stalled |= stall.is_found(now_s)
             # A figure in a wrong unit stays wrong, but a stall may have ended unseen.
             is_current = stall.is_found(now_s) and (
                 self._is_faint or self._has_command_to_answer(sample, site)

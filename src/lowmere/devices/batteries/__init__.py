@@ -89,6 +89,7 @@ class DriverContext(NamedTuple):
     shadow: bool  # If so, the driver writes nothing, not even a zero.
     clock: Clock
     true_clock: Clock | None = None  # to date readings by, if `clock` is set ahead for a check
+    data_dir: Path | None = None  # where it may keep a file; None in a check
 
 
 def open_driver(table: dict[str, Any], farm: DriverContext) -> ReservingDriver:

@@ -19,6 +19,7 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.meter_messages import StampedAges
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.mqtt_discovery import HomeAssistant
+from lowmere.devices.batteries.mqtt_retained import RetainedCopy
 from lowmere.devices.config import NoSolar
 from lowmere.devices.mqtt import (
     POWER_STALE_S,
@@ -69,11 +70,11 @@ class _Figure:
     def __init__(self, name: str, source: TopicSource, stale_s: float) -> None:
         self.name, self.source, self._stale_s = name, source, stale_s
         self._time_path, self._ages = getattr(source, "time_path", ""), StampedAges()
-        self.is_sent_on_change = stale_s == math.inf
+        self.is_sent_on_change, self.key = stale_s == math.inf, f"{name} {source.topic}"
         self.forget()
 
     def forget(self) -> None:
-        self._payload: bytes | None = None
+        self.payload: bytes | None = None
         self._heard_s, self._age_s = -math.inf, 0.0  # The age is on arrival; NaN if its time is unreadable.
 
     def hear(self, clock: Clock, message: Message) -> None:
@@ -81,7 +82,7 @@ class _Figure:
         if message.retain and self._stale_s < math.inf:
             return  # The broker kept it from before we subscribed, so it may be of any age.
         if not (self._is_fresh(now_s) and lacks_key(message.payload, self.source.path)):
-            self._payload, self._heard_s = message.payload, now_s
+            self.payload, self._heard_s = message.payload, now_s
             if self._time_path:
                 stamp_s = unix_s(value_at(message.payload, self._time_path))
                 is_read = math.isfinite(stamp_s)
@@ -90,18 +91,18 @@ class _Figure:
     def value(self, now_s: float, meaning: Callable[[bytes], float]) -> tuple[float, str]:
         """The figure, or NaN and why."""
         where = f"{self.name} reading on {self.source.topic}"
-        if self._payload is None or not self._is_fresh(now_s):
+        if self.payload is None or not self._is_fresh(now_s):
             when = f"in the last {self._stale_s:g} s" if self._stale_s < math.inf else "yet; have it retained"
             return math.nan, f"no {where} {when}"
         if math.isnan(self._age_s):
-            return math.nan, f"no usable time in the {where}: {self._payload[:60]!r}"
+            return math.nan, f"no usable time in the {where}: {self.payload[:60]!r}"
         if self._time_path and (age_s := now_s - self._heard_s + self._age_s) > self._stale_s:
             return math.nan, f"the {where} is {age_s:.0f} s old: look at its gateway, and at both clocks"
-        value = meaning(self._payload)
-        return value, f"no usable {where} in {self._payload[:60]!r}" if math.isnan(value) else ""
+        value = meaning(self.payload)
+        return value, f"no usable {where} in {self.payload[:60]!r}" if math.isnan(value) else ""
 
     def _is_fresh(self, now_s: float) -> bool:
-        return self._payload is not None and now_s - self._heard_s <= self._stale_s
+        return self.payload is not None and now_s - self._heard_s <= self._stale_s
 
 
 def _figures(config: MqttConfig) -> dict[str, _Figure]:
@@ -124,6 +125,10 @@ class MqttDriver:
         self._config, self._farm = config, farm
         self._connect = config.connector("driver", farm.folder)
         self._figures = _figures(config)
+        self._retained = RetainedCopy(farm.data_dir)
+        for figure in self._figures.values():
+            if figure.is_sent_on_change:
+                figure.payload = self._retained.payloads.get(figure.key)
         self._topics = {figure.source.topic for figure in self._figures.values()}
         if config.setpoint.topic in self._topics:
             raise BadConfig("`driver.setpoint.topic` must differ from the topics that are read")
@@ -216,6 +221,7 @@ class MqttDriver:
     async def close(self) -> None:
         """Stop the battery, if it was commanded, and hang up."""
         await self._connection.close()
+        self._retained.close()
 
     def _sample(self) -> DeviceSample:
         config, now_s, troubles = self._config, self._farm.clock.uptime_s(), []
@@ -291,6 +297,8 @@ class MqttDriver:
         for figure in self._figures.values():
             if figure.source.topic == message.topic.value:
                 figure.hear(self._farm.true_clock or self._farm.clock, message)
+                if figure.is_sent_on_change and figure.payload is not None:
+                    self._retained.note(figure.key, figure.payload)
         if message.topic.value not in self._topics and message.payload == b"online" and not message.retain:
             await self._announce(client)
 
