@@ -128,3 +128,16 @@ def test_a_feeder_settles_though_its_owner_is_too_busy_to_beat_in_time(monkeypat
         asyncio.Runner(loop_factory=JumpingLoop) as runner,
     ):
         runner.run(run(configs))
+
+
+@pytest.mark.parametrize("large", ["a", "z"])
+def test_an_overloaded_worker_sheds_enough_whatever_its_largest_feeder_is_called(large):
+    sizes, now_s, cost_s = {large: 9000, "m": 3000, "n": 4000}, 0.0, 0.0006
+    shedding = Shedding(lambda: now_s)
+    for tick in range(1, 10):
+        farms = sum(size for name, size in sizes.items() if name not in shedding.shed)
+        with shedding.timing(farms):
+            now_s += farms * cost_s
+        now_s = tick * (TICK_S + 0.01)
+        shedding.review(lambda: sizes)
+    assert 0 < farms * cost_s / TICK_S <= MOST_LOAD

@@ -68,7 +68,7 @@ class Heartbeat(Struct, frozen=True):
     has_given_up: bool = False  # It hears of no quorum. On a slow disk its heartbeats may still be stored.
     resigned: dict[str, Resignation] = {}  # the feeders that it has lately been unable to serve
     strays: tuple[Stray, ...] = ()  # since its last heartbeat
-    is_slow: bool = False  # Its store answers, but late. It owns feeders only if no other can.
+    is_slow: bool = False  # Its store answers, but late. It keeps its feeders meanwhile.
     gives_way: bool = False  # The replicas' clocks differ, and most farms' say that its own is wrong.
     lacks_witness: bool = False  # No other voter confirms its reads, so it can't run a round.
     generation: int = GENERATION  # of its software
@@ -98,6 +98,16 @@ class ClusterView:
     giving_way: frozenset[str] = frozenset()  # the replicas whose clocks farms have outvoted
     clock_error_s: float = 0.0  # by which this worker's clock may be out, unless it is close to most
     is_upgraded: bool = False  # Every replica runs this release: see `store.upgrade`.
+    slow: frozenset[WorkerId] = frozenset()  # those whose stores have lately answered late
+
+    @cached_property
+    def takers(self) -> frozenset[WorkerId]:
+        """The live workers that take new feeders: the quick ones if they are most, and otherwise all.
+
+        After a slow spell of the whole store, the first worker to be quick again must not be given them all.
+        """
+        quick = self.live - self.slow
+        return quick if 2 * len(quick) > len(self.live) else self.live
 
     @cached_property
     def timings(self) -> Timings:
@@ -306,6 +316,7 @@ class HeartbeatSender:
             self._detector.giving_way,
             errors_s.get(me.replica, 0.0),
             self._detector.is_upgraded,
+            frozenset(each.beat.worker for each in seen.values() if each.beat.is_slow),
         )
 
     async def _store(self, put: Put, deadline_s: float) -> list[list[Item]]:
@@ -429,8 +440,7 @@ def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
     """Those of these workers that have not given up, and whose clocks most replicas agree with.
 
     If there is no such clock, the latest time that most have reached stands in: no later round can be signed
-    yet. But one that farms have outvoted gives way. Those that lack a witness, and then the slow, count
-    only if no others do.
+    yet. But one that farms have outvoted gives way. Those that lack a witness count only if no others do.
     """
     clocks = _clocks(alive)
     if _are_split(alive):
@@ -442,5 +452,4 @@ def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
         for _, beat, offset_s, _ in alive
         if not beat.has_given_up and (offset_s is None or _has_a_majority(offset_s, clocks))
     ]
-    fit = [each for each in fit if not each.lacks_witness] or fit
-    return frozenset(beat.worker for beat in [each for each in fit if not each.is_slow] or fit)
+    return frozenset(beat.worker for beat in [each for each in fit if not each.lacks_witness] or fit)

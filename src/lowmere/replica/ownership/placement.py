@@ -50,10 +50,12 @@ def place(
     owners: Mapping[str, WorkerId],
     live: Collection[WorkerId],
     resigned: Resigned = _NOBODY,
+    slow: Collection[WorkerId] = (),
 ) -> dict[str, WorkerId]:
     """Each feeder's owner. Live owners stay, and the rest go, largest first, to the least loaded workers.
 
     Those that have resigned a feeder come last for it, and if all have, they take turns.
+    The `slow` come next to last.
     """
     placed = {feeder: worker for feeder, worker in owners.items() if worker in live and feeder in sizes}
     load = _loads(sizes, placed)
@@ -63,7 +65,7 @@ def place(
         if live:
             turns = {each: _turn_of(each, resigned.get(feeder, {})) for each in live}
             placed[feeder] = worker = min(
-                live, key=lambda s: (turns[s], s.replica == suspect, load[s], s.index, s.replica)
+                live, key=lambda s: (turns[s], s.replica == suspect, s in slow, load[s], s.index, s.replica)
             )
             load[worker] += sizes[feeder]
     return placed

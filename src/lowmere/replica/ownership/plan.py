@@ -27,6 +27,9 @@ MOST_LOADING = 300
 # A feeder that is handed over has no signals until it is loaded. So a worker gives each other one only this
 # many, and then rests for a beat for each worker that may be doing the same.
 MOST_HANDED = 3
+# A worker that is slow for this long, while most are not, hands its feeders over. After a slow spell of the
+# whole store, every worker has stopped saying that it is slow by then.
+LAGGING_BEATS = 3 * PATIENCE_BEATS
 
 
 class Holding(NamedTuple):
@@ -54,21 +57,29 @@ class Assign(NamedTuple):
 
 
 def decide(
-    me: WorkerId, view: ClusterView, held: Mapping[str, Holding], calm_s: float = math.inf
+    me: WorkerId,
+    view: ClusterView,
+    held: Mapping[str, Holding],
+    calm_s: float = math.inf,
+    is_lagging: bool = False,
 ) -> list[Leave | Assign]:
-    """What this worker should do now, in order. `calm_s` is as `Calm.observe` returns it."""
+    """What this worker should do now, in order. `calm_s` is as `Calm.observe` returns it.
+
+    `is_lagging` says that its own store has been slow for LAGGING_BEATS, and most others' have not.
+    """
     left = [feeder_id for feeder_id in held if _must_leave(me, view, feeder_id, held[feeder_id])]
     kept = held.keys() - left
     actions: list[Leave | Assign] = [Leave(feeder_id) for feeder_id in left]
     owners = {feeder_id: worker for feeder_id, worker in view.owners.items() if feeder_id not in view.vacant}
-    placed = placement.place(view.sizes, owners, view.live, view.resigned)
+    placed = placement.place(view.sizes, owners, view.live, view.resigned, view.live - view.takers)
     due = [feeder_id for feeder_id, worker in placed.items() if feeder_id not in kept and worker == me]
     room = min(MOST_MOVED, MOST_LOADING - sum(held[feeder_id].is_loading for feeder_id in kept))
     actions += [Assign(feeder_id, view.fences.get(feeder_id, 0), me) for feeder_id in due[: max(room, 0)]]
     farms, ours = sum(view.sizes.values()), sum(view.sizes.get(feeder_id, 0) for feeder_id in kept)
-    if kept and (calm_s >= CALM_S_PER_FARM * farms or ours * len(view.live) > OVERLOADED * farms):
+    is_overloaded = ours * len(view.takers) > OVERLOADED * farms
+    if kept and (is_lagging or is_overloaded or calm_s >= CALM_S_PER_FARM * farms):
         handed = Counter[WorkerId]()
-        for feeder_id, taker in _moves(me, view):
+        for feeder_id, taker in _draining(me, view) if is_lagging else _moves(me, view):
             if feeder_id in kept and held[feeder_id].is_idle and handed[taker] < MOST_HANDED:
                 handed[taker] += 1
                 actions.append(Assign(feeder_id, held[feeder_id].fence, taker))
@@ -76,10 +87,27 @@ def decide(
 
 
 def _moves(me: WorkerId, view: ClusterView) -> Iterable[tuple[str, WorkerId]]:
-    if together := placement.evening_out(view.sizes, view.owners, view.live, view.resigned):
+    """The moves that even out the quick workers' loads. None is made while the whole store is slow."""
+    if view.takers & view.slow:
+        return []
+    slow = view.live - view.takers
+    sizes = {
+        feeder_id: size for feeder_id, size in view.sizes.items() if view.owners.get(feeder_id) not in slow
+    }
+    if together := placement.evening_out(sizes, view.owners, view.takers, view.resigned):
         return together.items()
-    move = placement.handover(view.sizes, view.owners, view.live, me, view.resigned)
+    move = placement.handover(sizes, view.owners, view.takers, me, view.resigned)
     return [move] if move else []
+
+
+def _draining(me: WorkerId, view: ClusterView) -> Iterable[tuple[str, WorkerId]]:
+    """Where each of this worker's feeders would go among the quick workers."""
+    placed = placement.place(view.sizes, view.owners, view.takers, view.resigned)
+    return (
+        (each, taker)
+        for each, taker in placed.items()
+        if view.owners.get(each) == me and taker not in view.resigned.get(each, ())
+    )
 
 
 def store_patience_s(view: ClusterView) -> float:
@@ -115,6 +143,7 @@ class Planner:
     def __init__(self, me: WorkerId) -> None:
         self._me, self._calm = me, Calm()
         self._rests_until_s = -math.inf  # after a handover
+        self._lagging_beats = 0
         self._settled: object = None  # what it last decided to do nothing about
         self._delays: tuple[object, dict[str, RoundDelays]] = None, {}
 
@@ -123,9 +152,12 @@ class Planner:
         calm_s = self._calm.observe(now_s, view.live)
         calm_s = calm_s if now_s >= self._rests_until_s else -math.inf
         is_calm = calm_s >= CALM_S_PER_FARM * sum(view.sizes.values())
-        if (state := (view.live, view.fences, view.sizes, view.resigned, held, is_calm)) == self._settled:
+        self._lagging_beats = (self._lagging_beats + 1) * (self._me in view.live - view.takers)
+        is_lagging = self._lagging_beats > LAGGING_BEATS and now_s >= self._rests_until_s
+        state = view.live, view.slow, view.fences, view.sizes, view.resigned, held, is_calm, is_lagging
+        if state == self._settled:
             return []
-        actions = decide(self._me, view, held, calm_s)
+        actions = decide(self._me, view, held, calm_s, is_lagging)
         if any(isinstance(each, Assign) and each.worker != self._me for each in actions):
             self._rests_until_s = now_s + len(view.live) * view.timings.beat_s
         self._settled = None if actions else state

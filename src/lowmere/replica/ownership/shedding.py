@@ -48,8 +48,8 @@ class Shedding:
         farms, is_over = sum(sizes[each] for each in served), load > MOST_LOAD
         if is_over and self._was_over:
             # A worker that is falling behind has taken fewer than one datagram a farm.
-            kept = _fitting(served, sizes, min(farms, per_tick) * SHED_TO / load)
-            self.shed = frozenset(sizes) - kept - {*served[:1]}
+            room = min(farms, per_tick) * SHED_TO / load - sum(sizes[each] for each in served[:1])
+            self.shed = frozenset(sizes) - {*served[:1]} - _fitting(served[1:], sizes, room)
             is_over = False  # It is next busy with what has queued up, which calls for no more shedding.
         elif self.shed:
             waiting = sorted(self.shed & sizes.keys())
