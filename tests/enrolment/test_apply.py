@@ -1,6 +1,7 @@
 """`apply` and `export` against the API's routes, on a model of the store."""
 
 import asyncio
+import csv
 import itertools
 import random
 from datetime import date
@@ -481,3 +482,36 @@ def test_killed_at_any_request_each_feeder_is_old_or_new_and_no_share_is_used_tw
 
 def _farms(feeders):
     return {site.site_id for each in feeders.values() for site in each.sites}
+
+
+def without_column(path: Path, column: str) -> None:
+    header, *rows = csv.reader(path.read_text().splitlines())
+    kept = (
+        [cell for name, cell in zip(header, row, strict=True) if name != column] for row in (header, *rows)
+    )
+    path.write_text("".join(";".join(row).replace(".", ",") + "\n" for row in kept))
+
+
+def test_any_column_but_an_id_and_the_file_of_branches_may_be_left_out(coop_of):
+    coop = coop_of(MILL, odd := feeder("odd", 1234.567, farm("o", 12.345, backup_kwh=1.5)))
+    for name in "feeders.csv", "sites.csv", "branches.csv":
+        header = (coop.folder(MILL, odd) / name).read_text().splitlines()[0].split(",")
+        for column in (each for each in header if not each.endswith("_id")):
+            without_column((folder := coop.folder(MILL, odd)) / name, column)
+            assert not apply(coop, folder, dry_run=True).differences, column
+    ((folder := coop.folder(MILL, odd)) / "branches.csv").unlink()
+    assert not apply(coop, folder, dry_run=True).differences
+
+
+def test_a_new_farm_needs_the_columns_that_others_may_leave_out(coop_of):
+    folder = (coop := coop_of(SOUTH)).folder(replace(SOUTH, sites=(*SOUTH.sites, farm("d"))))
+    without_column(folder / "sites.csv", "efficiency")
+    with pytest.raises(UserError, match="row 3, column efficiency: the column is missing"):
+        apply(coop, folder)
+
+
+def test_a_fresh_export_leaves_the_sections_that_farms_were_kept_in(coop_of, tmp_path):
+    coop = coop_of(replace(MILL, kept_sections=(("m8", ""),)))
+    before = dict(coop.store.items)
+    export(coop, tmp_path / "out")
+    assert not apply(coop, tmp_path / "out").differences and coop.store.items == before

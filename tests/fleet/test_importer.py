@@ -309,3 +309,9 @@ def test_a_total_that_catches_up_is_not_a_farms_peak(source, mark):
     edit(source / f"meters/{FIRST}.csv", catching_up)
     assert "hold the energy of a gap" in imported(source)
     assert read_fleet(source.with_name("fleet")).demand_kw[0].max() <= MADE.demand_kw[0].max() + 0.01
+
+
+def test_a_farms_demand_price_reaches_the_fleet(source):
+    edit(source / "sites.csv", with_column("demand_price", "12.5"))
+    imported(source)
+    assert read_fleet(source.with_name("fleet")).demand_prices == {FIRST: 12.5}

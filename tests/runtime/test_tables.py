@@ -171,3 +171,10 @@ def test_a_negative_number_may_be_written_as_accountants_do(tmp_path, text):
 def test_a_byte_order_mark_is_no_part_of_the_first_heading(tmp_path, data):
     (path := tmp_path / "a.csv").write_bytes(data)
     assert [row.cells for row in cells.read_rows(path, ["site_id"])] == [{"site_id": "Sø"}]
+
+
+def test_a_last_farm_called_max_is_kept_though_one_of_its_figures_is_a_sum(tmp_path):
+    (path := tmp_path / "sites.csv").write_text(
+        "site_id,battery_kwh,backup_kwh\nash,60,20\nbrook,80,\nMax,50,20"
+    )
+    assert [row.cells["site_id"] for row in cells.read_rows(path, ("site_id",))] == ["ash", "brook", "Max"]

@@ -48,6 +48,23 @@ def test_a_fleet_keeps_its_holidays(tmp_path):
 def test_a_holiday_that_is_no_date_is_named(tmp_path):
     (path := tmp_path / "holidays.csv").write_text("date,name\n2027-03-17,St Patrick\n01/05/2027,May Day\n")
     with pytest.raises(
-        UserError, match=r"holidays\.csv, row 3, column date: found '01/05/2027'; expected a date"
+        UserError,
+        match=r"holidays\.csv, row 3, column date: '01/05/2027' may have the day or the month first",
     ):
+        read_holidays(path)
+
+
+@pytest.mark.parametrize(
+    "cell", ["25/12/2027", "12/25/2027", "25.12.2027", "2027-12-25 00:00:00", "25-Dec-27", "46746"]
+)
+def test_a_holiday_is_read_as_a_spreadsheet_saves_it(tmp_path, cell):
+    (path := tmp_path / "holidays.csv").write_text(f"date\n{cell}\n")
+    assert read_holidays(path) == [date(2027, 12, 25)]
+
+
+def test_a_holiday_that_may_have_its_day_or_month_first_goes_by_the_others_or_is_refused(tmp_path):
+    (path := tmp_path / "holidays.csv").write_text("date\n03/05/2027\n25/12/2027\n")
+    assert read_holidays(path) == [date(2027, 5, 3), date(2027, 12, 25)]
+    path.write_text("date\n03/05/2027\n")
+    with pytest.raises(UserError, match="day or the month first"):
         read_holidays(path)

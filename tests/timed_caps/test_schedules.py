@@ -153,3 +153,29 @@ def test_rows_make_one_schedule_for_each_target_and_rows_with_dates_stay_apart(r
 def test_a_bad_row_is_named(read, text, words):
     with pytest.raises(BadInput, match=f"caps.csv.*({words})"):
         read(text)
+
+
+@pytest.mark.parametrize("months", ["9-Apr", "04. Sep", "Apr-09", "4/9", "4. 9.", "4-sep-27", "4月9日"])
+def test_months_that_a_spreadsheet_made_into_a_date_are_refused(read, months):
+    with pytest.raises(BadInput, match="row 2, column months"):
+        read(f"months,cap_kw\n{months},600")
+
+
+@pytest.mark.parametrize("months", ["4-9", "4.-9.", "4 to 9", "4 5 6 7 8 and 9", "apr/may/jun-sep"])
+def test_months_may_be_all_numbers_or_all_names(read, months):
+    (cap,) = read(f"months,cap_kw\n{months},600")["north"]
+    assert cap["schedule"]["periods"][0].months == (4, 5, 6, 7, 8, 9)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ",,1,,,600\n,,2,,,550\n,,3,,,500",
+        ",,1,,,500\n,,2,,,500\n,,3,,,500",
+        ",,,7,9,500\n,,,17,19,500",
+        ",ash,,,,50\n,max,,,,50",
+    ],
+)
+def test_a_last_cap_whose_figures_happen_to_add_up_is_not_taken_for_a_total(read, rows):
+    caps = read(f"feeder_id,site_id,months,start,end,cap_kw\n{rows}")["north"]
+    assert sum(len(each["schedule"]["periods"]) for each in caps) == len(rows.splitlines())

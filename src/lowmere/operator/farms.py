@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypedDict, Unpack
 
+from lowmere.core.grid.plausibility import USUAL_BATTERY
 from lowmere.operator import invitations
 from lowmere.operator.connection import Calls, segment
 from lowmere.replica.answers.farms import ListedFarm
 
-NO_BATTERY = {"battery_kwh": 0, "battery_kw": 0, "efficiency": 0.95, "wear_per_kwh": 0}
+NO_BATTERY = {"battery_kwh": 0, "battery_kw": 0} | USUAL_BATTERY
 
 
 class Figures(TypedDict, total=False):
@@ -40,7 +41,9 @@ class Farms(Calls):
     ) -> str:
         """Puts a farm on a roster, if its share fits. It needs at least `share_kw` and `import_kw`."""
         place = {"site_id": site_id, "feeder_id": feeder, "branch_id": branch}
-        return self._api.change("POST", "farms", place | NO_BATTERY | _given(figures), insist)
+        said = self._api.change("POST", "farms", place | NO_BATTERY | (given := _given(figures)), insist)
+        assumed = [f"{name} = {figure:g}" for name, figure in USUAL_BATTERY.items() if name not in given]
+        return f"Assumed {' and '.join(assumed)}. {said}" if assumed and given.get("battery_kwh") else said
 
     def change(self, site_id: str, *, insist: bool = False, **figures: Unpack[Figures]) -> str:
         """Changes the figures that are given."""

@@ -77,8 +77,9 @@ def apply(
     progress: Progress = lambda done, total: None,
 ) -> Applied:
     """See `Client.apply`. Nothing is changed until the cluster has checked all of it."""
-    listed, stored = RosterFolder.read(folder), read_stored(connection)
+    stored = read_stored(connection)
     before = {feeder_id: each.roster for feeder_id, each in stored.items()}
+    listed = RosterFolder.read(folder, before)
     after = listed.over(before, {site_id for each in stored.values() for site_id in each.joined})
     holidays_before: list[date] = connection.ask("GET", "holidays", into=list[date])
     holidays = holidays_before if listed.holidays is None else listed.holidays

@@ -25,6 +25,7 @@ _DAYS = [name.lower() for name in calendar.day_name]
 _MONTHS = [name.lower() for name in calendar.month_name[1:]]
 _CLOCK = re.compile(r"(\d{1,2})(?:[:.h](\d\d)(?::00)?)? ?(?:([ap])\.?m\.?)?", re.IGNORECASE)
 _RANGE = re.compile(r"\s*(?:[-\u2013]|\bto\b)\s*")
+_AS_A_DATE = re.compile(r"[^\W\d]|/|\d\.\s*\d")  # beside a number: the 9-Apr, 4/9 and 4. 9. that 4-9 becomes
 
 Request = dict[str, Any]  # as the API takes one cap
 
@@ -41,7 +42,8 @@ def read_caps(path: Path, feeder_id: str, zone: tzinfo | None) -> dict[str, list
     `feeder_id` is for rows that name no feeder, and `zone` for dates that have no offset.
     """
     table = cells.read_table(path, COLUMNS)
-    rows = list(cells.rows_of(table))
+    # Months and hours can add up by chance, so a row that does not call itself a total is a cap.
+    rows = list(cells.rows_of(table, needs_label=True))
     dated = [row for row in rows if _has_dates(row)]
     stamps = [text for row in dated for key in ("start", "end") if (text := row.cells.get(key))]
     read = TimeReader(lambda: iter(stamps), is_series=False)
@@ -139,6 +141,11 @@ def _days(text: str) -> tuple[int, ...] | None:
 
 
 def _months(text: str) -> tuple[int, ...] | None:
+    if re.search(r"\d", text) and _AS_A_DATE.search(re.sub(r"\b(and|to)\b", "", text.lower())):
+        raise ValueError(
+            f"found {shortened(text)!r}, which a spreadsheet may have made into a date; "
+            "write the months by name, such as apr-sep"
+        )
     named = re.sub(r"\b0?([1-9]|1[0-2])\b", lambda number: _MONTHS[int(number[1]) - 1], text.lower())
     places = _places(named, _MONTHS, "months, such as oct-mar or 6 7 8")
     return places and tuple(place + 1 for place in places)

@@ -39,6 +39,7 @@ from lowmere.provision.rosters import (
     branches_file,
     known_branch,
     known_feeder,
+    required,
     rosters_as_written,
 )
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, by_interval, read_tariff, read_terms
@@ -154,9 +155,11 @@ class InputReview:
         more: Sequence[str] = (),
     ) -> None:
         """Likewise, given the `feeders` that they list. What the `stored` ones have too is not doubted."""
-        self.columns(feeders_path, FEEDER_COLUMNS, KNOWN_FEEDER_COLUMNS)
+        self.columns(feeders_path, required(FEEDER_COLUMNS, stored), KNOWN_FEEDER_COLUMNS)
         for path in sites:
-            self.columns(path, SITE_COLUMNS, (*KNOWN_SITE_COLUMNS, *more), most_bytes=MOST_BYTES)
+            self.columns(
+                path, required(SITE_COLUMNS, stored), (*KNOWN_SITE_COLUMNS, *more), most_bytes=MOST_BYTES
+            )
         were = {site.site_id: site for feeder in stored.values() for site in feeder.sites}
         doubts: dict[tuple[str, str, str], list[Doubt]] = defaultdict(list)  # by kind, feeder and id
         for feeder in feeders:
@@ -173,7 +176,7 @@ class InputReview:
             *(("farm", "site_id", path) for path in sites),
         ] * bool(doubts)
         if branches := branches_file(feeders_path, branches):
-            self.columns(branches, BRANCH_COLUMNS, KNOWN_BRANCH_COLUMNS)
+            self.columns(branches, required(BRANCH_COLUMNS, stored), KNOWN_BRANCH_COLUMNS)
             files.append(("branch", "branch_id", branches))
         for kind, column, path in files:
             for row in read_rows(path, (column, "feeder_id"), MOST_BYTES):

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lowmere.core.grid.roster_diff import figures_of, homes_of, uninstalled_peak_after
+from lowmere.core.grid.roster_diff import KEPT_BY_THE_CLUSTER, figures_of, homes_of, uninstalled_peak_after
 from lowmere.core.grid.site import Branch, Feeder, Site
 from lowmere.errors import UserError
 from lowmere.provision.holidays_file import HOLIDAYS_FILE, read_holidays
@@ -20,7 +20,13 @@ from lowmere.provision.review import (
     KNOWN_SITE_COLUMNS,
     InputReview,
 )
-from lowmere.provision.rosters import BRANCHES_FILE, MOST_BYTES, branches_file, rosters_as_written
+from lowmere.provision.rosters import (
+    BRANCHES_FILE,
+    MOST_BYTES,
+    SITE_COLUMNS,
+    branches_file,
+    rosters_as_written,
+)
 from lowmere.runtime.files import write_atomically, writing
 from lowmere.runtime.tables.cells import read_table
 from lowmere.runtime.tables.table import column_key
@@ -80,13 +86,16 @@ class RosterFolder:
     holidays: list[date] | None  # None if it has no such file
 
     @classmethod
-    def read(cls, path: Path) -> "RosterFolder":
+    def read(cls, path: Path, stored: Mapping[str, Feeder]) -> "RosterFolder":
         """Raises BadInput for the first thing that is wrong in a row."""
-        feeders = rosters_as_written(path / FEEDERS_FILE, [path / SITES_FILE], None, is_real=True)
+        feeders = rosters_as_written(
+            path / FEEDERS_FILE, [path / SITES_FILE], None, is_real=True, stored=stored
+        )
         branches = branches_file(path / FEEDERS_FILE, None)
         lacking: dict[type, Collection[str]] = {
-            Feeder: _lacking(path / FEEDERS_FILE, KNOWN_FEEDER_COLUMNS) + ["branches"] * (not branches),
-            Site: _lacking(path / SITES_FILE, KNOWN_SITE_COLUMNS),
+            Feeder: _lacking(path / FEEDERS_FILE, KNOWN_FEEDER_COLUMNS),
+            Site: {*_lacking(path / SITES_FILE, KNOWN_SITE_COLUMNS)}
+            - {*SITE_COLUMNS},  # Those are filled in.
             Branch: _lacking(branches, KNOWN_BRANCH_COLUMNS) if branches else [],
         }
         holidays = read_holidays(file) if (file := path / HOLIDAYS_FILE).exists() else None
@@ -117,7 +126,7 @@ class RosterFolder:
                 )
                 was = replace(was, uninstalled_peak_kw=uninstalled_peak_after(was, sites))
                 feeder = self._keeping(replace(feeder, branches=branches), was)
-                feeder = replace(feeder, least_noise_kw=was.least_noise_kw, overruled=was.overruled)
+                feeder = replace(feeder, **{name: getattr(was, name) for name in KEPT_BY_THE_CLUSTER})
             found[feeder.feeder_id] = replace(feeder, sites=tuple(sites))
         return found
 
@@ -136,5 +145,5 @@ class RosterFolder:
 
 
 def _lacking(path: Path, known: Sequence[str]) -> list[str]:
-    header = set(map(column_key, read_table(path, known[:2], MOST_BYTES).header))
+    header = set(map(column_key, read_table(path, known[:1], MOST_BYTES).header))
     return [column for column in known if column not in header]

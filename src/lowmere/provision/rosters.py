@@ -2,12 +2,15 @@
 
 import re
 import unicodedata
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import chain
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, get_args
 
 from msgspec.structs import replace
 
+from lowmere.core.grid.roster_diff import figures_of
 from lowmere.core.grid.site import (
     INTERVALS_PER_HOUR,
     MAX_AMOUNT,
@@ -48,6 +51,9 @@ MOST_BYTES = 400 * 10**6  # of one of these files: a few million farms. No farm'
 _FLAGS = dict.fromkeys(("0", "no", "n", "false"), False) | dict.fromkeys(("1", "yes", "y", "true"), True)
 _amount = cells.between(0, MAX_AMOUNT)
 
+Stored = Mapping[str, Feeder]  # a co-op's rosters, by feeder_id
+NONE_STORED: Stored = MappingProxyType({})
+
 
 def read_rosters(
     feeders: Path,
@@ -73,18 +79,54 @@ def read_rosters(
 
 
 def rosters_as_written(
-    feeders: Path, sites: Sequence[Path], branches: Path | None, is_real: bool = False
+    feeders: Path,
+    sites: Sequence[Path],
+    branches: Path | None,
+    is_real: bool = False,
+    stored: Stored = NONE_STORED,
 ) -> tuple[Feeder, ...]:
-    """The feeders as `read_rosters` gives them, with no check of their layouts or their sums."""
+    """The feeders as `read_rosters` gives them, with no check of their layouts or their sums.
+
+    The `stored` rosters stand in for a file of branches, or a required column, that is left out.
+    """
     parse_id = checked_id if is_real else cells.identifier
-    return _read_sites(sites, _read_network(feeders, branches, parse_id, is_real), parse_id, is_real)[1]
+    network = _read_network(feeders, branches, parse_id, is_real, stored)
+    return _read_sites(sites, network, parse_id, is_real, stored)[1]
 
 
 def _read_network(
-    feeders: Path, branches: Path | None, parse_id: Callable[[str], str], is_real: bool
+    feeders: Path,
+    branches: Path | None,
+    parse_id: Callable[[str], str],
+    is_real: bool,
+    stored: Stored = NONE_STORED,
 ) -> dict[str, Feeder]:
-    listed, path = _read_feeders(feeders, parse_id, is_real), branches_file(feeders, branches)
-    return _with_branches(path, listed, parse_id) if path else listed
+    listed, path = _read_feeders(feeders, parse_id, is_real, stored), branches_file(feeders, branches)
+    if path:
+        return _with_branches(path, listed, parse_id, stored)
+    return {name: replace(each, branches=stored.get(name, each).branches) for name, each in listed.items()}
+
+
+def required(columns: Sequence[str], stored: Stored) -> list[str]:
+    """Those of these columns that a file must have. Over stored rosters, it needs only the ids."""
+    return [each for each in columns if each.endswith("_id") or not stored]
+
+
+def _rows(
+    path: Path,
+    columns: Sequence[str],
+    stored: Stored,
+    find: Callable[[cells.Row], Feeder | Branch | Site | None],
+) -> Iterator[cells.Row]:
+    """A file's rows, with the figures of what `find` gives in any of these columns that it lacks."""
+    for row in read_rows(path, required(columns, stored), MOST_BYTES):
+        if lacking := [each for each in columns if each not in row.cells]:
+            if not (was := find(row)):
+                raise row.bad(lacking[0], "the column is missing, and this row is new")
+            figures = figures_of(was)
+            # With an exponent, no file's decimal mark can change a figure's meaning.
+            row.cells.update({each: f"{figures[each]:.17e}" for each in lacking})
+        yield row
 
 
 def branches_file(feeders: Path, named: Path | None) -> Path | None:
@@ -94,12 +136,18 @@ def branches_file(feeders: Path, named: Path | None) -> Path | None:
 
 
 def _with_branches(
-    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str]
+    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], stored: Stored
 ) -> dict[str, Feeder]:
     caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     branches: dict[str, dict[str, Branch]] = {feeder_id: {} for feeder_id in feeders}
     rows: dict[tuple[str, str], cells.Row] = {}
-    for row in read_rows(path, BRANCH_COLUMNS):
+    were = {(name, each.branch_id): each for name, feeder in stored.items() for each in feeder.branches}
+    for row in _rows(
+        path,
+        BRANCH_COLUMNS,
+        stored,
+        lambda row: were.get((known_feeder(row, caps_kw), row.cells["branch_id"])),
+    ):
         branch, feeder_id = _branch(row, parse_id), known_feeder(row, caps_kw)
         if branch.branch_id in branches[feeder_id]:
             raise row.bad("branch_id", f"{branch.branch_id!r} is listed twice")
@@ -135,7 +183,9 @@ def known_branch(row: cells.Row, feeder: Feeder) -> str:
     return branch_id
 
 
-def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> dict[str, Feeder]:
+def _read_feeders(
+    path: Path, parse_id: Callable[[str], str], is_real: bool, stored: Stored
+) -> dict[str, Feeder]:
     feeders: dict[str, Feeder] = {}
     parsers: dict[str, Any] = {
         "metered": _flag,
@@ -150,7 +200,7 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> 
         "guard": _guard,
         EXPORT_CAP: _amount,
     }
-    for row in read_rows(path, FEEDER_COLUMNS):
+    for row in _rows(path, FEEDER_COLUMNS, stored, lambda row: stored.get(row.cells["feeder_id"])):
         feeder_id = row.text("feeder_id", parse_id)
         if feeder_id in feeders:
             raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
@@ -169,13 +219,20 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str], is_real: bool) -> 
 
 
 def _read_sites(
-    paths: Sequence[Path], feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], is_real: bool
+    paths: Sequence[Path],
+    feeders: Mapping[str, Feeder],
+    parse_id: Callable[[str], str],
+    is_real: bool,
+    stored: Stored = NONE_STORED,
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     sites: dict[str, Site] = {}
     members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
     shared_kw = dict.fromkeys(caps_kw, 0.0)
-    for row in (row for path in paths for row in read_rows(path, SITE_COLUMNS, MOST_BYTES)):
+    were = {site.site_id: site for feeder in stored.values() for site in feeder.sites}
+    columns = (*SITE_COLUMNS, "import_kw") if stored else SITE_COLUMNS
+    files = (_rows(path, columns, stored, lambda row: were.get(row.cells["site_id"])) for path in paths)
+    for row in chain.from_iterable(files):
         site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
         curtails = row.get("curtails", _flag) if row.cells.get("curtails") else True
         site = replace(site, branch_id=known_branch(row, feeders[feeder_id]), curtails=curtails)

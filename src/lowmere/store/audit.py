@@ -73,7 +73,7 @@ class _BeatTime(Struct, frozen=True):
 def cap_id(cap: TemporaryCap) -> str:
     """The name by which a cap is listed, cancelled and recorded: a hash of its figures, in any format."""
     as_stored = decode(encode(cap), TemporaryCap)
-    return hashlib.sha256(encode(to_builtins(as_stored))).hexdigest()[:6]
+    return hashlib.sha256(encode(to_builtins(as_stored))).hexdigest()[:16]
 
 
 async def change(

@@ -205,7 +205,7 @@ def _may_be_later(live: Values, saved: Values) -> Values:
 def _may_have_set(entry: CapsEntry, cap: TemporaryCap) -> bool:
     """An earlier release recorded only a cap's size, and of an OpenADR event's only the lowest."""
     if entry.cap_ids or entry.kind != AuditKind.CAP:
-        return cap_id(cap) in entry.cap_ids
+        return cap_id(cap).startswith(tuple(entry.cap_ids))  # Ids once had only their first six digits.
     return cap.cap_kw == entry.value or bool(cap.event_id)
 
 

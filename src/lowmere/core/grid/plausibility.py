@@ -19,6 +19,7 @@ TIMES_CAP = 10  # The most that anything on a feeder can be, against its cap.
 TIMES_SIZE = 200  # The most that a connection or battery can be, against its farm's other figures.
 LIKELY_PEAK = 20  # A farm's demand is at most this many times the larger of its share and its battery's kW.
 BATTERY_HOURS = 0.05, 100.0  # The least and most that a battery lasts at full power.
+USUAL_BATTERY = {"efficiency": 0.95, "wear_per_kwh": 0.03}  # assumed, and said to be, where they are left out
 WEAR_TIMES_PRICE = 2  # A battery that wears more than this many usual prices would never be used.
 DEEPEST_CUT = 100  # A temporary cap is at least the usual one over this.
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.core.grid.arrays import Floats
-from lowmere.core.grid.plausibility import LIKELY_PEAK, when
+from lowmere.core.grid.plausibility import LIKELY_PEAK, USUAL_BATTERY, when
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.time import checked_timezone
 from lowmere.core.secagg.keepers import MIN_SUM
@@ -35,7 +35,7 @@ from lowmere.lab.fleet.shares import suggest_shares
 from lowmere.lab.fleet.tariffs import DEMAND_PRICE, check_tariff_files
 from lowmere.lab.fleet.traces import write_traces
 from lowmere.provision.review import KNOWN_SITE_COLUMNS, InputReview
-from lowmere.provision.rosters import LIMIT_COLUMNS, SITE_COLUMNS, read_rosters
+from lowmere.provision.rosters import LIMIT_COLUMNS, SITE_COLUMNS, TIMEOUT, read_rosters
 from lowmere.runtime.config import write_config
 from lowmere.runtime.files import writing
 from lowmere.runtime.tables.cells import BadInput, Row, bad_cell, interval, read_rows
@@ -44,8 +44,14 @@ from lowmere.runtime.tables.writing import write_csv
 
 NEEDED_COLUMNS = ("site_id", "battery_kwh", "battery_kw")
 FILE_COLUMNS = ("meter_file", "mprn")  # They say which file is a site's, and are not kept in the fleet.
-FIGURES = (*SITE_COLUMNS[2:], *LIMIT_COLUMNS)  # The fleet has them with a decimal point.
-ASSUMED = {"efficiency": "0.95", "wear_per_kwh": "0.03"}
+KEPT_COLUMNS = (*KNOWN_SITE_COLUMNS, DEMAND_PRICE)
+FIGURES = (
+    *SITE_COLUMNS[2:],
+    *LIMIT_COLUMNS,
+    TIMEOUT,
+    DEMAND_PRICE,
+)  # The fleet has them with a decimal point.
+ASSUMED = {name: f"{figure:g}" for name, figure in USUAL_BATTERY.items()}
 COPIED = (
     "feeders.csv",
     "branches.csv",
@@ -117,9 +123,7 @@ def _write_draft(source: Path, draft: Path, options: TrialOptions, on_file: Prog
     if options.files.timezone and not (draft / "fleet.toml").exists():
         write_config(draft / "fleet.toml", FleetSettings(options.files.timezone))
     rows = list(read_rows(source / "sites.csv", NEEDED_COLUMNS))
-    (review := InputReview()).columns(
-        source / "sites.csv", NEEDED_COLUMNS, (*KNOWN_SITE_COLUMNS, DEMAND_PRICE, *FILE_COLUMNS)
-    )
+    (review := InputReview()).columns(source / "sites.csv", NEEDED_COLUMNS, (*KEPT_COLUMNS, *FILE_COLUMNS))
     review.conclude(options.files.insist)  # now, while a misspelt column's default is not yet filled in
     cells, notes = _with_defaults(rows, source / "feeders.csv")
     unshared = {site["site_id"] for site in cells.values() if not site["share_kw"]}
@@ -180,7 +184,7 @@ def _with_defaults(rows: Sequence[Row], feeders: Path) -> tuple[dict[int, dict[s
         site = {
             name: row.get(name, str) if text and name in FIGURES else text
             for name, text in row.cells.items()
-            if name in KNOWN_SITE_COLUMNS
+            if name in KEPT_COLUMNS
         }
         cells[row.number] = site | {name: text for name, text in defaults.items() if not site.get(name)}
     notes = [

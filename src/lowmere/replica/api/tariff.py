@@ -119,6 +119,11 @@ async def set_terms(
         raise Conflict(problem)
     kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
+    if body.timezone != (ours := (await read_settings(call)).timezone):
+        done += (
+            f" It goes by {body.timezone} time, but the co-op's schedules, holidays and proofs go by {ours}; "
+            "`lowmere tariff locale` changes that."
+        )
     # Farms reprice the running quarter-hour's saving by a market's price, but not by a repeating one.
     has_market = bool(body.day_ahead or book.terms.get(tariff_id, body).day_ahead)
     kept = await _keeping_past_prices(call, tariff_id, keeps_running=has_market)

@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from lowmere.core.grid.time import INTERVAL_S, time_at
+from lowmere.runtime.tables.table import TOTALS, Table, column_key, is_row_of_units, is_total, shortened
 from lowmere.runtime.tables.table import BadInput as BadInput
-from lowmere.runtime.tables.table import Table, column_key, is_row_of_units, is_total, shortened
 from lowmere.runtime.tables.table import bad_cell as bad_cell
 from lowmere.runtime.tables.times import JITTER_S, TimeReader, unix_times_s
 from lowmere.runtime.tables.writing import from_text_cell
@@ -52,13 +52,16 @@ def read_table(path: Path, columns: Sequence[str], most_bytes: int = 0) -> Table
     return table
 
 
-def rows_of(table: Table) -> Iterator[Row]:
-    """The table's rows, without a first one of units, or a spreadsheet's totals."""
+def rows_of(table: Table, needs_label: bool = False) -> Iterator[Row]:
+    """The table's rows, without a first one of units, or a spreadsheet's totals.
+
+    With `needs_label`, a total's first cell must be a word for one.
+    """
     keys = list(map(column_key, table.header))
     for index, (number, cells) in enumerate(table.rows()):
         if index or cells[0] or not is_row_of_units(cells):
             row = Row(table, number, dict(zip(keys, map(from_text_cell, cells), strict=True)))
-            if not _sums_up(row):
+            if (needs_label and column_key(cells[0]) not in TOTALS) or not _sums_up(row):
                 yield row
 
 
@@ -73,7 +76,11 @@ def _sums_up(row: Row) -> bool:
     if not (is_total([label], "") or not next(iter(row.cells.values()))):
         return False
     words = [text for text in row.cells.values() if text and math.isnan(row.table.figure(text))]
-    return words in ([], [label]) and (not words or is_total(words, "")) and row.table.adds_up(row.number)
+    return (
+        words in ([], [label])
+        and (not words or is_total(words, ""))
+        and row.table.adds_up(row.number, in_all=True)
+    )
 
 
 def _without_unit(text: str, column: str) -> str:

@@ -166,15 +166,20 @@ class Table:
         """Whether a row has no time, and is a total by its name or, in any language, by its sum."""
         return is_total(cells, stamp) or (not any(map(str.isdigit, stamp)) and self.adds_up(number))
 
-    def adds_up(self, number: int) -> bool:
-        """Whether a row is the last, and one of its figures is the sum of those above it."""
+    def adds_up(self, number: int, in_all: bool = False) -> bool:
+        """Whether a row is the last, and one of its figures is the sum of those above it.
+
+        With `in_all`, each of its others must be a sum too, or a mean, or the count of rows.
+        """
         if number != self._last_row:
             return False
-        sums, last = np.zeros(len(self.header)), np.zeros(len(self.header))
+        sums, last, count = np.zeros(len(self.header)), np.zeros(len(self.header)), -1
         for _, cells in self.rows():
             sums += np.nan_to_num(last)
-            last = np.array(list(map(self.figure, cells)))
-        return bool((np.isclose(sums, last, rtol=1e-3, atol=0) & (sums != 0)).any())
+            last, count = np.array(list(map(self.figure, cells))), count + 1
+        is_sum, is_mean = (np.isclose(sums, times * last, rtol=1e-3, atol=0) for times in (1, count))
+        are_summaries = (is_sum | is_mean | (last == count) | np.isnan(last)).all()
+        return bool((is_sum & (sums != 0)).any() and (are_summaries or not in_all))
 
     @cached_property
     def _last_row(self) -> int:
