@@ -36,5 +36,5 @@ nav:
       - Extend it: [how-to/adding-a-modbus-device.md, how-to/writing-a-driver.md, how-to/writing-a-rule.md, how-to/separate-machines.md, how-to/benchmark-at-scale.md]
   - Concepts: [concepts/architecture.md, concepts/cap-check.md, concepts/bids.md, concepts/live-loop.md, concepts/live-sum.md, concepts/security.md, concepts/planner.md, concepts/merge.md, concepts/large-fleets.md, concepts/guarantees.md]
   - Reference: [reference/commands.md, reference/settings.md, reference/api.md, reference/metrics.md, reference/alarms.md, reference/files.md, reference/faults.md, reference/device-checks.md, reference/protocol.md]
-  - Results and limits: [results.md, limits.md, known-issues.md, promises.md]
+  - Results and limits: [results.md, limits.md, promises.md]
   - Project: [CHANGELOG.md, CONTRIBUTING.md, Journal: journal/README.md]

@@ -1,4 +1,4 @@
-"""The mark for a test that shows one of the known issues in docs/known-issues.md."""
+"""The mark for a test that shows one of the known issues at the end of the README."""
 
 import pytest
 

@@ -22,7 +22,7 @@ DISKS = "kept", "empty", "old", "image"
 LONG_S = 45  # for a fault to be ridden out, and for what follows to be judged
 SLOW_SYNC_S = 3.0
 STRANGERS = 200  # connections to each port, in a flood
-STILL_OPEN = {"slow-every-disk:300ms"}  # See docs/known-issues.md. It ends a run, so it comes only by name.
+STILL_OPEN = {"slow-every-disk:300ms"}  # See the known issues. It ends a run, so it comes only by name.
 EPISODES: dict[str, Callable] = {}
 
 

@@ -2,7 +2,7 @@
 namespace: lowmere
 resources: [a, b, c, disruption-budget.yaml]
 images:
-  - {name: lowmere, newName: registry.example/lowmere, newTag: "0.7.0"}
+  - {name: lowmere, newName: registry.example/lowmere, newTag: "0.8.0"}
 patches:
   # Replicas call each other by the hosts that `lowmere init` was given. Inside the cluster, those must lead
   # to the addresses in a/, b/ and c/, which are free ones of the cluster's range for services.

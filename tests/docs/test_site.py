@@ -53,7 +53,7 @@ def test_every_argument_and_option_has_a_help_text():
 
 
 def test_the_known_issues_name_just_the_files_that_have_a_test_of_an_open_bug():
-    issues = (ROOT / "docs/known-issues.md").read_text()
+    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
     marked = (
         path for path in ROOT.glob("tests/*/**/test_*.py") if re.search(r"still_open\(", path.read_text())
     )
