@@ -1,5 +1,6 @@
 """Setting caps on export, on single sites and by a schedule, and what each farm is then told."""
 
+import itertools
 import math
 
 import pytest
@@ -22,6 +23,7 @@ from lowmere.replica.api.constraints import NewExportCap, set_export_cap
 from lowmere.replica.api.farms import remove_farm
 from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
 from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
+from lowmere.store.audit import cap_id
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, caps_of, founded, orders_of
@@ -181,3 +183,30 @@ async def test_loading_a_schedule_again_replaces_an_older_one_that_a_restore_has
     assert sorted(cap.cap_kw for cap in await caps_of(call)) == [500, 600]
     await load_caps(call, "feeder", [evenings(600)])
     assert [cap.cap_kw for cap in await caps_of(call)] == [600]
+
+
+async def test_a_loaded_schedule_is_told_back_row_by_row():
+    period = Period("10:00", "15:00", ("sat", "sun"), (4, 5), cap_kw=600)
+    done = await load_caps(await coop(), "feeder", [NewTemporaryCap(schedule=CapSchedule((period,)))])
+    assert "600 kW from 10:00 to 15:00 on sat sun in Apr May" in done.message
+
+
+async def test_a_feeder_whose_loaded_caps_have_all_ended_is_passed_over():
+    ended = NewTemporaryCap(500, time_at(NOW - 8), time_at(NOW - 4))
+    assert "have ended" in (await load_caps(call := await coop(), "feeder", [ended])).message
+    assert not await caps_of(call)
+
+
+async def test_a_cap_is_cancelled_by_its_own_id_though_anothers_begins_alike():
+    seen, now = {}, NOW - 1
+    for kw in itertools.count(1):
+        cap = TemporaryCap(NOW + 4, NOW + 8, kw / 100, now, site_id=IDS[1])
+        if (other := seen.setdefault(cap_id(cap)[:6], cap)) is not cap:
+            break
+    (call := await coop()).client.put(KEYS.caps, encode([other, cap]))
+    with pytest.raises(UserError, match="give the whole id"):
+        await cancel_cap(call, "feeder", cap_id(cap)[:6])
+    await cancel_cap(call, "feeder", (await list_caps(call, "feeder"))[1].id)
+    assert list(await caps_of(call)) == [other]
+    await cancel_cap(call, "feeder", cap_id(other)[:6])
+    assert not await caps_of(call)

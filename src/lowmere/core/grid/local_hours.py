@@ -1,5 +1,6 @@
 """Hours that come back by the local clock and calendar, such as weekday evenings in winter."""
 
+from calendar import month_abbr
 from functools import lru_cache
 from typing import Annotated, ClassVar, Literal, get_args
 
@@ -40,6 +41,12 @@ class LocalHours(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
                 raise ValueError(f"`{key}`: found {found[:20]!r}; expected {self.EXPECTED}")
         if self.start in (self.end, "24:00"):
             raise ValueError(f"`start`: found {self.start}; expected a time before 24:00 that is not `end`")
+
+    def in_words(self) -> str:
+        """These hours, with every day and month by name."""
+        days = f"on {' '.join(self.days)}" if self.days else "every day"
+        months = f" in {' '.join(month_abbr[each] for each in self.months)}" if self.months else ""
+        return f"from {self.start} to {self.end} {days}{months}"
 
     def in_day(self, day: int, timezone: str) -> Bools:
         """Which parts of a UTC day, each from one of TIMES, are in these hours. Day 0 is the Unix epoch's.

@@ -39,7 +39,8 @@ from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
 
 routes = Routes(use_the_clock=True)
-MOST_IN_WORDS = 3
+MOST_IN_WORDS, MOST_PERIODS_IN_WORDS = 3, 24
+SHORTEST_ID = 6  # digits that may stand for a cap's id, if no other begins with them
 MOST_STORED = 5000  # caps and periods of schedules, on one feeder
 
 
@@ -90,8 +91,11 @@ async def load_caps(
     """Set several caps, all or none. Those that have ended, or that are set already, are passed over."""
     coming = [each for each in body if not each.end or each.end.timestamp() > call.clock.now_s()]
     if not coming:
-        raise UserError("every one of these caps has ended")
-    return await _add(call, feeder_id, coming, insist, is_load=True, is_dry_run=dry_run)
+        await named_feeders(call.client, feeder_id)
+        return Done(f"All the caps for {feeder_id} have ended, so none is set.")
+    done = await _add(call, feeder_id, coming, insist, is_load=True, is_dry_run=dry_run)
+    ended = len(body) - len(coming)
+    return Done(f"{done.message} Passed over {ended:,} that had ended.") if ended else done
 
 
 async def _add(
@@ -135,6 +139,7 @@ async def _add(
         )
     message = f"{feeder_id} is capped at {words}.{consequence}{_remarks(new, kept, feeder)}"
     message += f" That replaces {caps_in_words(replaced)}." if replaced else ""
+    message += "".join(map(_schedule_in_words, new[:MOST_IN_WORDS]))
     what = AuditEvent(
         f"capped {feeder_id} at {words}",
         AuditKind.CAP,
@@ -203,8 +208,12 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     (stored,) = await call.read(key)
     now = int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S)  # An owner's clock may lag.
     caps = caps_in(stored, now)
-    if not (cap := next((each for each in caps if _shown(each).id == id), None)):
+    found = {name: each for each in caps if (name := cap_id(each)).startswith(id) and len(id) >= SHORTEST_ID}
+    if not found:
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
+    if len(found) > 1:
+        raise UserError(f"{id} begins the ids of {len(found)} caps: {', '.join(found)}; give the whole id")
+    (cap,) = found.values()
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
     what = AuditEvent(words, AuditKind.CAP_CANCELLED, _target(feeder_id, cap), cap.cap_kw)
     caps.remove(cap)
@@ -268,6 +277,15 @@ def caps_in_words(caps: Sequence[TemporaryCap]) -> str:
     """The first few of these caps, for the audit log."""
     more = f" and {len(caps) - MOST_IN_WORDS} more" if len(caps) > MOST_IN_WORDS else ""
     return ", ".join(map(_in_words, caps[:MOST_IN_WORDS])) + more
+
+
+def _schedule_in_words(cap: TemporaryCap) -> str:
+    """A line for each of a schedule's first periods, so that the operator sees what was understood."""
+    periods = cap.schedule.periods if cap.schedule else ()
+    lines = [f"{each.cap_kw:g} kW {each.in_words()}" for each in periods[:MOST_PERIODS_IN_WORDS]]
+    lines += [f"and {len(periods) - len(lines):,} more"] * (len(periods) > len(lines))
+    target = " ".join(filter(None, (cap.branch_id, cap.site_id, cap.direction)))
+    return "".join(f"\n  {target}: {each}" for each in lines)
 
 
 def _in_words(cap: TemporaryCap) -> str:
