@@ -220,3 +220,36 @@ def test_a_battery_whose_figure_is_late_stores_the_surplus_without_swinging():
             )
     export_kw = -np.array(rows)[200:, 0]
     assert -2 < export_kw.min() <= export_kw.max() < 31
+
+
+def draws_kw(farm, seconds, **signal):
+    """After each turn, the draw that its two commands give together, and the battery's part of that."""
+    for _ in range(seconds // 2):
+        farm.run(2, **signal)
+        yield -farm.export_kw, farm.battery_kw
+
+
+@pytest.mark.parametrize("award_kw", [0.0, 8.0])
+@pytest.mark.parametrize("signal", [{}, {"export_shed": 0.2}])
+def test_charging_keeps_to_the_award_under_the_solar_limit_of_the_same_turn(award_kw, signal):
+    farm = SunnyFarm(150.0, share_kw=math.inf)
+    farm.run(20, export_cut=1.0)
+    bounds = farm.inputs.bounds._replace(award_kw=award_kw, export_share_kw=SHARE_KW)
+    farm.inputs = farm.inputs._replace(bounds=bounds)
+    turns = [*draws_kw(farm, 80, export_cut=1.0), *draws_kw(farm, 40, export_cut=1.0, **signal)]
+    assert max(draw_kw for draw_kw, battery_kw in turns if battery_kw > 0) <= award_kw + 0.01
+    assert max(battery_kw for _, battery_kw in turns) >= 100 - SHARE_KW - 0.01, "it still stores its surplus"
+
+
+def test_shedding_never_takes_a_farm_past_its_own_limit_on_import():
+    farm = SunnyFarm()
+    farm.inputs = farm.inputs._replace(bounds=farm.inputs.bounds._replace(import_kw=4.0, site_limit_kw=4.0))
+    turns = list(draws_kw(farm, 100, export_cut=1.0, export_shed=1.0))
+    assert max(turns)[0] < 4.01 and turns[-1] == pytest.approx((4, 0), abs=0.01)
+
+
+@pytest.mark.parametrize("signal", [{}, {"export_cut": 1.0}, {"export_cut": 1.0, "export_shed": 1.0}])
+def test_no_signal_limits_the_solar_that_an_import_cap_needs(signal):
+    farm = SunnyFarm()
+    farm.inputs = farm.inputs._replace(bounds=farm.inputs.bounds._replace(needed_solar_kw=70.0))
+    assert farm.run(100, **signal) == (70 - DEMAND_KW, 0)

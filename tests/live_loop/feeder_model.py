@@ -288,6 +288,7 @@ def _step_farms(now_s, states, heard, commands, sampled, power_kw, plant, limits
                 np.inf,
                 -np.inf,
                 0.0,
+                0.0,
             )
             inputs = StepInputs(targets, bounds, BatteryParams(_KWH, battery_kw[i], 1.0, 0.0))
             figures = sampled[i, 0], 0.0, sampled[i, 1], _KWH / 2

@@ -2,10 +2,13 @@
 
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import ChargeLimit, SiteLimit
 from lowmere.core.protocol.messages import NewRoundInputs
 from tests.farm.rig import NOW, SITE, Rig
 
@@ -109,3 +112,53 @@ async def test_a_farm_that_drops_a_revoked_replicas_words_does_not_charge_past_i
     for _ in range(10):
         await rig.run(3)
         assert rig.program.loop.command.setpoint_kw <= 0
+
+
+def hears(rig, skew_s, **limits):
+    """Its clock is so far ahead of the coordinator's, and it hears these caps."""
+    rig.open(1, skew_s=skew_s)
+    client = rig.program.round_client
+    client.hear(NewRoundInputs(replace(client.machine.limits.outlook, **limits), 2))
+
+
+def own_limit(direction, start, end, kw):
+    return (SiteLimit(((SITE.site_id, 1.0),), direction, ((start, end, kw),)),)
+
+
+async def test_a_farm_discharges_under_its_own_limit_though_it_drew_less_earlier_in_the_interval(tmp_path):
+    rig, _ = await limited(tmp_path, NOW, "import")
+    rig.stored_kwh = 200.0
+    await rig.run(300, load_kw=2.0)
+    await rig.run(60, load_kw=14.0)
+    assert rig.draws_kw[-10:] == pytest.approx([10] * 10, abs=0.1)
+
+
+async def test_a_fast_clock_does_not_lift_a_limit_on_export_early(tmp_path):
+    rig, sent = await limited(tmp_path, NOW - 8)
+    hears(rig, 100, site_limits=own_limit("export", NOW, NOW + 1 / 3, 10))
+    await rig.run(390)
+    assert sent[-1][0] < math.inf and sent[-1][1] <= 10
+    await rig.run(12)
+    assert sent[-1][0] == math.inf
+
+
+@pytest.mark.parametrize(
+    ("limits", "start_s"),
+    [
+        ({"site_limits": own_limit("import", NOW + 1 / 3, NOW + 4, 30)}, 300),
+        (
+            {"charge_limits": (ChargeLimit("pole", "", 99, ((NOW + 1, NOW + 4, 0),), (("dairy", 30, 1),)),)},
+            900,
+        ),
+        ({"cap_kw": pack(np.where(np.arange(DAY) == 1, 500.0, 1000.0))}, 900),
+    ],
+    ids=["its own", "of a branch with no sum", "of the feeder"],
+)
+async def test_a_slow_clock_does_not_delay_a_limit_on_import(tmp_path, limits, start_s):
+    rig, _ = await limited(tmp_path, NOW - 8)
+    hears(rig, -100, **limits)
+    rig.program.loop.battery.keeps_full = True
+    await rig.run(start_s - 112)
+    assert rig.draws_kw[-1] > 40
+    await rig.run(12)
+    assert rig.draws_kw[-1] <= 30.01

@@ -177,7 +177,8 @@ class RoundClient:
         if self._usual_boot.owners_boot_s is not None and not self.clock_is_wrong:  # It has been put right.
             self._usual_boot.note_owners(None)
         # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
-        command = self.machine.battery.turn(self.moment(), sample, self._clock_trouble())
+        skew_s = None if self._true_boot_s is None else self.skew_s
+        command = self.machine.battery.turn(self.moment(), sample, self._clock_trouble(), skew_s)
         if command.is_tracked and not (state := self.machine.battery.control_state)["is_shadow"]:
             for interval, saving in interval_savings(state):
                 self.machine.round.savings.note(interval, saving)

@@ -6,6 +6,9 @@
     battery    >= the surplus beyond the leave, as far as its bounds and its grant allow
     solar limit = demand + the battery's measured charging + leave - what it has exported beyond its leave
 
+Import comes first. The limit on solar never takes the farm's draw past its connection or its own limit, and
+is never under the solar that an import cap above it needs: see `limits/needed_solar.py`.
+
 The lease is zero at boot and lapses as a grant does, so a farm that hears nothing is on its share.
 
 Shedding is to export what discharge is to import. It begins only once the feeder is measured over its cap
@@ -100,7 +103,7 @@ def _held_kw(state, uptime_s, bounds):  # type: ignore[no-untyped-def]
     if uptime_s >= state.export_signal_s + LIFE_S:
         return max(bounds.export_share_kw, bounds.needed_export_kw)
     lease_kw = min(state.export_lease_kw, bounds.export_kw)
-    return lease_kw if state.is_shedding else max(lease_kw, bounds.export_share_kw)
+    return max(lease_kw, -bounds.import_kw if state.is_shedding else bounds.export_share_kw)
 
 
 @numba.njit(cache=True)
@@ -142,8 +145,15 @@ def excess_kw(state, sample, solar_limit_kw, leave_kw, battery_kw):  # type: ign
 
 
 @numba.njit(cache=True)
-def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ignore[no-untyped-def]
-    """The most that the solar may give until the next sample. `state` has the battery's new setpoint."""
+def solar_limit_kw(state, sample, bounds, export_kw):  # type: ignore[no-untyped-def]
+    """The most that the solar may give to leave this export. `state` has the battery's new setpoint."""
+    charging_kw = max(min(sample.battery_kw, state.setpoint_kw), 0.0)
+    return max(max(state.steady_demand_kw + charging_kw, 0.0) + export_kw, bounds.needed_solar_kw, 0.0)
+
+
+@numba.njit(cache=True)
+def track_solar(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ignore[no-untyped-def]
+    """Add a sample to the state. Returns the kW by which to stay under the leave, to make up an excess."""
     last = state.solar_samples[(state.solar_count - 1) % _SAMPLES]
     if not 0 <= uptime_s - last[_TIME] <= SOLAR_LATE_S:
         state.solar_count = 0
@@ -162,8 +172,6 @@ def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ig
 
     least_kw, most_kw = _demand_range_kw(state, uptime_s, sample)
     state.steady_demand_kw = min(max(was_kw, least_kw), most_kw)
-    charging_kw = max(min(sample.battery_kw, state.setpoint_kw), 0.0)
-    limit_kw = max(state.steady_demand_kw + charging_kw, 0.0) + leave_kw
 
     recent_leave_kw = _recent(state, _LEAVE, uptime_s - METER_LATE_S)[1]
     over_kw = sample.solar_kw - sample.demand_kw - max(sample.battery_kw, 0.0) - recent_leave_kw
@@ -172,7 +180,7 @@ def solar_limit_kw(state, uptime_s, sample, was_limit_kw, leave_kw):  # type: ig
     if sample.now_s % INTERVAL_S < seconds:  # A quarter-hour that has ended can't be made up for.
         state.exported_over_kws = 0.0
     owed_kws = max(state.exported_over_kws - EXCUSED_S * max(leave_kw, 0.0), 0.0)
-    return max(limit_kw - owed_kws / MAKE_UP_S, 0.0)
+    return owed_kws / MAKE_UP_S
 
 
 @numba.njit(cache=True)

@@ -12,6 +12,7 @@ fallback allowance otherwise:
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
     battery <= room(share)                            in fallback
     battery <= max(0, import_kw - load)               a fuse knows no means
+    battery <= the site's own limit - load            nor does that, so it may call for discharge
     battery <= room(peak limit)                       with a demand charge; see peak_limit.py
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
@@ -24,6 +25,9 @@ load jumps, the battery first backs off and then gives back what it has charged 
 is already over the limit is made good `soon`, and not over all that is `left`: later the load may be too high
 for that, or too low to take any discharge. What it charged under a grant fitted the feeder's measured draw,
 so a lapse asks for none of that back.
+
+The limit on solar is set in the same turn (export.py). Charging is then bounded once more, by the load that
+this limit will leave, so that the two commands together keep every bound.
 """
 
 import math
@@ -39,6 +43,7 @@ from lowmere.core.control.export import (
     may_curtail_for_price,
     shown_charging_kw,
     solar_limit_kw,
+    track_solar,
 )
 from lowmere.core.control.grant import BY_METERS_S, LIFE_S, renew_grant
 from lowmere.core.control.meter_validator import HUGE_IMPORT, LEAST_MOVE_KW, validate
@@ -87,11 +92,10 @@ class Bounds(NamedTuple):
     export_share_kw: float = math.inf  # what it may export with no lease; finite only under an export cap
     export_kw: float = 0.0  # the connection that way
     needed_export_kw: float = 0.0  # what it may export with no lease, since an import cap needs that solar
-    site_limit_kw: float = (
-        math.inf
-    )  # its own timed limit now. `import_kw` includes it, and `share_kw` its mean
+    site_limit_kw: float = math.inf  # its own timed limit now. `import_kw` has it, and `share_kw` its mean
     measured_kw: float = -math.inf  # what a grant may release in place of the award, if two meters steer
     export_costs: float = 0.0  # 1 while export costs money, if the farm can curtail
+    needed_solar_kw: float = 0.0  # that an import cap needs, and that no cap on export may take away
 
 
 class StepInputs(NamedTuple):
@@ -115,7 +119,8 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
     (now_s, uptime_s), (grid_kw, solar_kw, battery_kw, stored_kwh) = clocks, figures
     verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
     was_kw, state.setpoint_kw = state.setpoint_kw, 0.0
-    was_limit_kw, state.solar_limit_kw = state.solar_limit_kw, inputs.bounds.export_share_kw
+    was_limit_kw = state.solar_limit_kw
+    state.solar_limit_kw = max(inputs.bounds.export_share_kw, inputs.bounds.needed_solar_kw)
     if verdict <= HUGE_IMPORT:
         demand_kw = grid_kw - battery_kw + solar_kw
         if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
@@ -153,10 +158,27 @@ def turn(state, clocks, figures, ratings, inputs, signal):  # type: ignore[no-un
             lower_price_leave(state, sample)
         exported_kw = min(exported_kw, state.price_leave_kw)
         if exported_kw < np.inf:
-            state.solar_limit_kw = solar_limit_kw(state, uptime_s, sample, was_limit_kw, exported_kw)
+            kept_kw = exported_kw - track_solar(state, uptime_s, sample, was_limit_kw, exported_kw)
+            _limit_solar(state, sample, inputs.bounds, was_limit_kw, kept_kw)
     else:
         state.price_leave_kw = np.inf
     return verdict
+
+
+@numba.njit(cache=True)
+def _limit_solar(state, sample, bounds, was_limit_kw, export_kw):  # type: ignore[no-untyped-def]
+    """Set the limit on solar that leaves this export, and fit the new setpoint to the load under it."""
+    export_kw = max(export_kw, -bounds.import_kw)
+    most_draw_kw = bounds.award_kw if state.releases_awards else bounds.allowance_kw
+    most_draw_kw = min(most_draw_kw, bounds.share_kw, bounds.import_kw)
+    if export_kw < -most_draw_kw and solar_limit_kw(state, sample, bounds, export_kw) < sample.solar_kw:
+        state.setpoint_kw = min(state.setpoint_kw, 0.0)  # Curtailment alone takes the draw past its bound.
+    state.solar_limit_kw = limit_kw = solar_limit_kw(state, sample, bounds, export_kw)
+    # The first figure is right if the inverter obeys at once, and the second if it is still catching up.
+    lost_kw = max(min(sample.solar_kw, was_limit_kw) - limit_kw, 0.0)
+    room_kw = max(most_draw_kw - max(state.load_kw + lost_kw, state.steady_demand_kw - limit_kw), 0.0)
+    if limit_kw < sample.solar_kw and state.setpoint_kw > room_kw:
+        state.setpoint_kw = state.draw_room_kw = room_kw
 
 
 @numba.njit(cache=True, inline="always")
@@ -250,9 +272,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery):  # type: ignore[no-un
         max(min(limit_kw, bounds.share_kw) - shown_load_kw, sample.setpoint_kw, 0.0),
         max(_room_kw(state, load_kw, mean_limit_kw, pace), -charged_kw * pace),
         _room_kw(state, load_kw, bounds.share_kw, past_to_left),
+        bounds.site_limit_kw - load_kw,
     )
-    if bounds.site_limit_kw < bounds.share_kw:  # It has fallen within this interval, so no mean can hold it.
-        draw_kw = min(draw_kw, bounds.site_limit_kw - load_kw)
     state.connection_room_kw, state.draw_room_kw = connection_kw, draw_kw if limit_kw > -np.inf else limit_kw
     power_kw = min(wanted_kw, battery.kw, connection_kw, draw_kw)
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))

@@ -48,7 +48,9 @@ class SiteLimit(NamedTuple):
 class ChargeLimit(NamedTuple):
     """The import cap of a branch that has no sum, as the highest draw that each farm's charging may cause.
 
-    `limits/branch_parts.py` works it out.
+    `limits/branch_parts.py` works it out. One with no `branch_id` bounds curtailment instead: where its room
+    is under 0, the import cap of `summed_id` needs that much solar, times its part, of each of these farms.
+    `limits/needed_solar.py` works those out.
     """
 
     branch_id: str
@@ -149,11 +151,20 @@ class RoundInputs(msgspec.Struct, frozen=True):
     def charge_limits_kw(self, first: int, count: int) -> dict[str, Floats]:
         """By farm that has any, the lowest of its `charge_limits` in `count` intervals from `first`."""
         found: dict[str, Floats] = {}
-        for site_id, kw in (
-            own for each in self.charge_limits or () for own in each.by_farm_kw(first, count)
-        ):
+        on_charging = (each for each in self.charge_limits or () if each.branch_id)
+        for site_id, kw in (own for each in on_charging for own in each.by_farm_kw(first, count)):
             found[site_id] = np.minimum(kw, found.get(site_id, kw))
         return found
+
+    def needed_solar_kw(self, site_id: str, start: float, end: float) -> float:
+        """The most solar that an import cap needs of this farm between these times, in intervals."""
+        needs_kw = (
+            -part * lowest_during(each.spans, start, end)
+            for each in self.charge_limits or ()
+            for farm_id, _, part in each.farms
+            if farm_id == site_id and part and not each.branch_id
+        )
+        return float(max([0.0, *needs_kw]))
 
     def limits_by_farm(self) -> dict[str, dict[str, tuple[SiteLimit | ChargeLimit, ...]]]:
         """Each farm's own parts of the `site_limits` and the `charge_limits`, under those names."""

@@ -7,6 +7,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 INTERVAL_S = 900
 CAP_STEP_S = 300  # Caps may change this often. Rounds, shares and plans go by the lowest in each interval.
 CAP_STEPS = INTERVAL_S // CAP_STEP_S  # in an interval
+NO_END = 2**31  # as the interval in which a cap ends
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
 _LAST_INTERVAL = 2**28  # in the year 9625

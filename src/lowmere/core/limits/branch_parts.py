@@ -26,6 +26,7 @@ from lowmere.core.grid.tariff import LATER_HORIZON, ChargeLimit, RoundInputs, Si
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
 from lowmere.core.limits.export_parts import due_parts
+from lowmere.core.limits.needed_solar import solar_needs
 from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
@@ -36,13 +37,14 @@ def for_farms(
     outlook: RoundInputs, feeder: Feeder, merge_state: bytes, connected: Container[str]
 ) -> RoundInputs:
     """The operator's caps as farms are to hear them, given the check's state and who can hear them now."""
-    if not feeder.branches:
+    if not (feeder.branches or outlook.site_limits):
         return outlook
     state, summed = load_state(merge_state), feeder.tree.summed
     return replace(
         outlook,
         site_limits=tuple(_site_limits(outlook, feeder, state, connected)) or UNSET,
-        charge_limits=tuple(_charge_limits(outlook, feeder, state)) or UNSET,
+        charge_limits=(*_charge_limits(outlook, feeder, state), *solar_needs(outlook, feeder, state))
+        or UNSET,
         branches=tuple(each for each in outlook.branches if each[0] in summed),
         branch_caps=tuple(each for each in outlook.branch_caps if each[0] in summed),
         stepped_caps=tuple(each for each in outlook.stepped_caps or () if each[0] in ("", *summed)) or UNSET,

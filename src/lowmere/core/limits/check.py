@@ -170,7 +170,7 @@ def check_round(
         # The export cap yields to load that was measured or stated, and not to connections.
         each: part.check.needed_solar_kw(part.read, feeder.uninstalled_peak_kw is not None)
         for each, part in zip(["", *ids], parts, strict=True)
-        if part.inside.any() and feeder.export_cap_kw is not None
+        if part.inside.any()
     }
     state, short = with_export_shares(state, feeder, farms, inside, needed_kw), tuple[Alarm, ...]()
     if feeder.export_cap_kw is not None:

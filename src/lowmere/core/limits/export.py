@@ -7,7 +7,8 @@ first, and so does all that absent farms may still hold.
 Curtailment raises the import, so a share can be a matter of safety. The cap is therefore dealt out in this
 order, evenly within each step:
 
-    1. to a branch's farms that have sun, as far as its demand needed that sun on the week's worst day
+    1. to a branch's farms that have sun, as far as its demand needed that sun on the week's worst day; or
+       first of all, if it has no sum, as far as its declared demand does (`needed_solar.py`)
     2. to all farms that have sun, as far as the feeder's did
     3. to a branch's farms that have sun, as far as the branch's connections are over its firm cap
     4. to all farms that have sun, unless two meters let leases fill the cap
@@ -30,6 +31,7 @@ from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
+from lowmere.core.limits.needed_solar import unsummed_needs_kw
 from lowmere.core.limits.reserve import FarmBounds, summed_under
 from lowmere.core.limits.state import CheckState, HeardCaps
 
@@ -85,12 +87,13 @@ def with_export_shares(
     `needed_kw` is as in `CheckState.needed_solar_kw`, for each part that had a sum. A share falls at once,
     but rises only into room that no farm can still hold, so the cap holds whoever misses the outcome.
     """
+    known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
+    needs = {name: known[name] for name in _names(feeder) if unpack(known.get(name, b"")).any()}
+    state = replace(state, needed_solar_kw=needs)
     if feeder.export_cap_kw is None:
         state = replace(state, issued_export_shares={}, export_shares={}, export_cap_kw=None)
         curtailing = state.curtailing if feeder.branches else ()  # Any branch may get a timed cap.
-        return replace(state, needed_solar_kw={}, held_needs={}, curtailing=curtailing)
-    known = state.needed_solar_kw | {name: pack(kw) for name, kw in needed_kw.items()}
-    state = replace(state, needed_solar_kw={name: known[name] for name in _names(feeder) if name in known})
+        return replace(state, held_needs={}, curtailing=curtailing)
     ids, size_kw, shared_kw = farms.site_ids, _curtailable_kw(feeder, state), _shared_kw(feeder, state)
     last = np.array([state.issued_export_shares.get(each, 1.0) for each in ids])
     held = np.where(checked, last, [state.export_shares.get(each, 1.0) for each in ids])
@@ -168,7 +171,7 @@ def held_shares(feeder: Feeder, state: CheckState) -> Floats:
 
 def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
     """Slot x farm: the most of its export connection that it may use with no lease."""
-    shares = np.tile(held_shares(feeder, state), (DAY, 1))
+    shares = np.maximum(held_shares(feeder, state), _unsummed_needs(feeder, state))
     for name, _, sunny_kw in _needs(feeder, state):
         shares = np.maximum(shares, np.outer(unpack(state.held_needs.get(name, ALL_ZERO)), sunny_kw > 0))
     return shares
@@ -268,7 +271,8 @@ def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
         ([sunny], [sunny_kw.sum() * (not feeder.has_two_meters)]),
         ([np.ones(len(size_kw), bool)], [size_kw.sum()]),
     ]
-    shares, shared_kw = np.zeros(len(size_kw)), _shared_kw(feeder, state)
+    shares, shared_kw = _unsummed_needs(feeder, state).max(0), _shared_kw(feeder, state)
+    shares *= _part(shared_kw, shares @ size_kw)
     for groups, wanted_kw in steps:
         rise = np.zeros(len(size_kw))
         for group, kw in zip(groups[::-1], wanted_kw[::-1], strict=True):  # A branch goes before its parent.
@@ -276,6 +280,13 @@ def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
             rise += left * _part(kw - group * (shares + rise) @ size_kw, left @ size_kw)
         shares += rise * _part(shared_kw - shares @ size_kw, rise @ size_kw)
     return shares.clip(max=1)
+
+
+def _unsummed_needs(feeder: Feeder, state: CheckState) -> Floats:
+    """Slot x farm: the part of its export connection that branches with no sum need, if it curtails."""
+    size_kw = _curtailable_kw(feeder, state)
+    needs: Floats = np.minimum(unsummed_needs_kw(feeder, state), size_kw) / size_kw.clip(1e-9)
+    return needs
 
 
 def _names(feeder: Feeder) -> list[str]:

@@ -30,11 +30,10 @@ from lowmere.core.grid.cap_schedule import (
 from lowmere.core.grid.plausibility import Doubt
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON, RoundInputs, SiteLimit, packed_steps
-from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S, NO_END
 from lowmere.core.limits.export_parts import export_limit
 
 AT_ONCE = 0  # as a cap's `start`: it holds from when it was stored, whatever any clock says
-NO_END = 2**31  # as its `end`
 
 
 class TemporaryCap(Struct, frozen=True, omit_defaults=True):

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
-from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, MAX_SKEW_S
-from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, usual_cap_kw
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, MAX_SKEW_S, NO_END
+from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, usual_cap_kw
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap

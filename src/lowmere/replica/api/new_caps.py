@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.plausibility import Doubt, temporary_cap_doubts
 from lowmere.core.grid.site import Feeder
-from lowmere.core.grid.time import CAP_STEP_S
-from lowmere.core.protocol.caps import AT_ONCE, NO_END, TemporaryCap, target_problem, usual_cap_kw
+from lowmere.core.grid.time import CAP_STEP_S, NO_END
+from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.errors import UserError
 from lowmere.replica.api.cap_holders import holders_of
 from lowmere.replica.api.routes import NotFound

@@ -26,7 +26,7 @@ from lowmere.core.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.grid.site import Site
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.protocol.farm import local
 from lowmere.core.protocol.farm.active_limits import LimitSelector
@@ -47,6 +47,7 @@ from lowmere.learning.model import ScenarioPlanner
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
 SAMPLE_LIFE_S = 5.0  # An older sample is no reading for the live sum.
+LEAST_SKEW_S = 2.0  # Less may be only the delay of the message that the clocks were compared by.
 _ALL_TIME = 0, 2**31
 
 
@@ -95,7 +96,8 @@ class BatteryController:
         self.inverter = InverterWatch()
         # What its limits must hold for: the 5 minutes of the last turn, or the interval of the last plan.
         self._during: tuple[float, float] = 0, 1
-        self._knows_time, self._now_s = True, 0.0  # as of the last turn
+        self._knows_time, self._moment = True, Clocks(0.0, 0.0)  # as of the last turn
+        self._possible_s = 0.0, 0.0  # the earliest and the latest that the coordinator's clock showed then
         self.sample_life_s = SAMPLE_LIFE_S
         self._believed = -math.inf, 0.0, 0.0  # the last sample's uptime, draw and battery power, if sound
         self._planned_for: tuple[object, ...] = ()
@@ -142,6 +144,7 @@ class BatteryController:
         """The plan for an interval that has been observed. It holds until the limits or mean load change."""
         if interval != self._interval:
             self._during = interval, interval + 1
+            self._possible_s = (float(interval * INTERVAL_S),) * 2
         active, refusal = self._limits.active_limits(moment), self._limits.check_refusal
         demand_kw, solar_kw = self.history.at(interval)
         is_near = abs(demand_kw - solar_kw - self._planned_load_kw) <= REPLAN_AFTER * self.site.battery.kw
@@ -188,19 +191,30 @@ class BatteryController:
         is_limited = self.can_curtail and not self.control_state["is_shadow"]
         return is_limited and self.inverter.is_asleep and self.export_share_kw is not None
 
+    @property
+    def _by_either_clock(self) -> tuple[float, float]:
+        """What its timed caps must hold for: its own step, widened to the coordinator's."""
+        first, last = (int(at_s // CAP_STEP_S) for at_s in self._possible_s)
+        return min(self._during[0], time_of_step(first)), max(self._during[1], time_of_step(last + 1))
+
     def _export_share(self, intervals: int = 0) -> ExportShare | None:
         """Under the lowest caps now, and to the end of so many intervals; or with no sure time, ever."""
-        start, end = self._during
+        start, end = self._by_either_clock
         during = (start, max(end, self._interval + intervals)) if self._knows_time else _ALL_TIME
         return export_share(self._trust, self._limits.outlook, self.can_curtail, self._interval, during)
 
     def _with_limits_now(self, inputs: StepInputs) -> StepInputs:
         """With the limits that may change within an interval: the site's own on import, and any on export."""
         if (heard := self._limits.outlook) and heard.site_limits:
-            spans = heard.site_spans(self.site.site_id, "import")
-            inputs = inputs._replace(bounds=_under_own_limit(inputs.bounds, spans, *self._during))
+            spans = list(heard.site_spans(self.site.site_id, "import"))
+            own_kw = lowest_during(spans, *self._by_either_clock)
+            inputs = inputs._replace(bounds=_under_own_limit(inputs.bounds, spans, self._during[0], own_kw))
+        for at_s in (each for each in self._possible_s if each // INTERVAL_S != self._interval):
+            active = self._limits.active_limits(self._moment._replace(now_s=at_s))
+            both = self._interval, int(at_s // INTERVAL_S)
+            inputs = inputs._replace(bounds=local.bounds_for_both(self, inputs.bounds, *both, active))
         if heard and self.site.overrun_s:
-            start = max(self._now_s / INTERVAL_S, self._during[0])
+            start = max(self._possible_s[1] / INTERVAL_S, self._during[0])
             inputs = inputs._replace(bounds=_with_room_to_run_on(inputs.bounds, self.site, heard, start))
         if self.grid_charging_limit:
             inputs = inputs._replace(bounds=_with_no_grid_charging(inputs.bounds))
@@ -214,6 +228,7 @@ class BatteryController:
             export_share_kw=share.share_kw,
             export_kw=min(self.site.connection_kw[1], share.most_kw),
             needed_export_kw=share.needed_kw,
+            needed_solar_kw=share.needed_solar_kw,
         )
         if -math.inf < bounds.award_kw < 0:  # Curtailment raises the draw, which must not use up the award.
             bounds = bounds._replace(award_kw=0.0)
@@ -227,11 +242,19 @@ class BatteryController:
         """The farm's draw and its battery's power, for the live sum; None with no sound and recent sample."""
         return self._believed[1:] if uptime_s <= self._believed[0] + self.sample_life_s else None
 
-    def turn(self, moment: Clocks, read: DeviceSample | Sample, clock_trouble: str = "") -> BatteryCommand:
-        """The setpoint and the limit on solar until the next sample. With no sound one, that is its share."""
+    def turn(
+        self, moment: Clocks, read: DeviceSample | Sample, clock_trouble: str = "", skew_s: float | None = 0.0
+    ) -> BatteryCommand:
+        """The setpoint and the limit on solar until the next sample. With no sound one, that is its share.
+
+        `skew_s` is by how much its clock is ahead of the coordinator's; None if it has not compared them.
+        """
         sample = read if isinstance(read, Sample) else Sample.of(read, moment.uptime_s)
         step, self._knows_time = int(moment.now_s // CAP_STEP_S), not clock_trouble
-        self._during, self._now_s = (time_of_step(step), time_of_step(step + 1)), moment.now_s
+        self._during, self._moment = (time_of_step(step), time_of_step(step + 1)), moment
+        is_ignored = clock_trouble or (skew_s is not None and abs(skew_s) < LEAST_SKEW_S)
+        ahead_s = (0.0,) if is_ignored else (MAX_SKEW_S, -MAX_SKEW_S) if skew_s is None else (0.0, skew_s)
+        self._possible_s = moment.now_s - max(ahead_s), moment.now_s - min(ahead_s)
         self.inverter.sampled(moment.uptime_s, sample, float(self.control_state["solar_limit_kw"]))
         command = self._decided(moment, sample, *self._stepped(moment, sample, clock_trouble))
         # The fallback is under every cap that the farm has heard of, since its controller may stay stopped.
@@ -245,7 +268,7 @@ class BatteryController:
             self.control_state["solar_limit_kw"] = math.inf
             return command
         if command.troubles.keys() == {"battery"} and sample.has_solar:
-            limit_kw = limit_without_battery_kw(self.control_state, moment, sample, share_kw)
+            limit_kw = limit_without_battery_kw(self.control_state, moment, sample, self.inputs.bounds)
         elif not command.is_tracked or not sample.has_solar:
             limit_kw = self.control_state["solar_limit_kw"] = share_kw
         return command._replace(solar_limit_kw=limit_kw)
@@ -351,11 +374,10 @@ def _with_no_grid_charging(bounds: Bounds) -> Bounds:
     )
 
 
-def _under_own_limit(bounds: Bounds, spans: Iterable[CapSpan], start: float, end: float) -> Bounds:
-    """The bounds under a site's limit on import, between two times of one interval."""
+def _under_own_limit(bounds: Bounds, spans: Iterable[CapSpan], start: float, own_kw: float) -> Bounds:
+    """The bounds under a site's limits on import, which are `own_kw` in the step that begins at `start`."""
     steps_kw = lowest_by_step_kw(spans, interval := int(start), 1).tolist()
-    past, until = (round(CAP_STEPS * (each - interval)) for each in (start, end))
-    own_kw = min(steps_kw[past:until])
+    past = round(CAP_STEPS * (start - interval))
     # A share bounds the interval's mean, in which the steps that are past had limits of their own.
     mean_kw = own_kw + sum(kw - own_kw for kw in steps_kw[:past]) / CAP_STEPS if own_kw < math.inf else own_kw
     return bounds._replace(

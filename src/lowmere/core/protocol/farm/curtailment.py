@@ -3,7 +3,8 @@
 import math
 from typing import Any, NamedTuple
 
-from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw
+from lowmere.core.control.export import SOLAR_LATE_S, solar_limit_kw, track_solar
+from lowmere.core.control.step import Bounds
 from lowmere.core.control.tracking import ControlSample
 from lowmere.core.grid.cap_schedule import lowest_during
 from lowmere.core.grid.samples import Sample
@@ -24,11 +25,12 @@ class ExportShare(NamedTuple):
     share_kw: float = 0.0  # its part of the export cap
     needed_kw: float = 0.0  # what an import cap needs of it at this time of day, which comes first
     most_kw: float = math.inf  # under its site's own limit, which binds leases too
+    needed_solar_kw: float = 0.0  # that an import cap needs it to generate, whatever the other three say
 
     @property
     def kw(self) -> float:
-        """The higher of its part and what is needed."""
-        return max(self.share_kw, self.needed_kw)
+        """The highest of its part and what is needed."""
+        return max(self.share_kw, self.needed_kw, self.needed_solar_kw)
 
 
 def export_share(
@@ -46,12 +48,12 @@ def export_share(
     if not heard and can_curtail:  # It may have limits of its own, which no lease knows of.
         needed_kw = share.needed_kw if share else 0.0
         return ExportShare(0.0, needed_kw, most_kw=needed_kw)
-    if not (heard and heard.site_limits):
+    if not heard:
         return share
-    if (own_kw := lowest_during(heard.site_spans(site.site_id, "export"), *during)) == math.inf:
-        return share
-    most_kw = SHARED * float(own_kw)
-    return ExportShare(*(min(kw, most_kw) for kw in share or (most_kw, 0.0, most_kw)))
+    if (own_kw := lowest_during(heard.site_spans(site.site_id, "export"), *during)) < math.inf:
+        most_kw = SHARED * float(own_kw)
+        share = ExportShare(*(min(kw, most_kw) for kw in (share or ExportShare(most_kw))[:3]))
+    return share and share._replace(needed_solar_kw=heard.needed_solar_kw(site.site_id, *during))
 
 
 def _part_of_the_feeders(
@@ -77,12 +79,14 @@ def _part_of_the_feeders(
     return ExportShare(share * export_kw, needed_kw)
 
 
-def limit_without_battery_kw(state: Any, moment: Clocks, sample: Sample, share_kw: float) -> float:
+def limit_without_battery_kw(state: Any, moment: Clocks, sample: Sample, bounds: Bounds) -> float:
     """Sets the limit on solar while the battery is silent. Whatever that does counts as demand."""
     known = ControlSample(
         *map(float, (moment.now_s, sample.grid_kw + sample.solar_kw, sample.solar_kw, 0, 0, 0))
     )
-    limit_kw = solar_limit_kw(state, float(moment.uptime_s), known, state["solar_limit_kw"], float(share_kw))
+    share_kw = float(max(bounds.export_share_kw, bounds.needed_export_kw))
+    owed_kw = track_solar(state, float(moment.uptime_s), known, state["solar_limit_kw"], share_kw)
+    limit_kw = solar_limit_kw(state, known, bounds, max(share_kw - owed_kw, -bounds.import_kw))
     state["solar_limit_kw"] = limit_kw
     return float(limit_kw)
 

@@ -336,6 +336,26 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     return StepInputs(targets, bounds, battery)
 
 
+def bounds_for_both(farm: LocalFarm, bounds: Bounds, now: int, other: int, active: ActiveLimits) -> Bounds:
+    """The bounds of interval `now`, lowered for an `other` that it may really be, whose limits are `active`.
+
+    Only what no signal holds is lowered: the fallback allowance, the share, and a branch with no sum.
+    """
+    if bounds.allowance_kw > -math.inf:
+        demand_kw, solar_kw = farm.history.at(now)
+        held, week = active.restrictions, farm.history.week_before(other)
+        rise = farm.history.demand_rise(held.issued, now) if held and not active.current_limit else None
+        envelope = _envelope(farm, week, other, active.policy, held, demand_kw - solar_kw, rise)
+        bounds = bounds._replace(allowance_kw=min(bounds.allowance_kw, float(envelope.allowance_kw[0])))
+    most_kw = float(charge_limit_kw(farm.site, active.outlook, other, 1)[0])
+    return bounds._replace(
+        share_kw=min(bounds.share_kw, binding_share_kw(farm.site, other, active)),
+        allowance_kw=min(bounds.allowance_kw, most_kw),
+        award_kw=min(bounds.award_kw, most_kw),
+        measured_kw=min(bounds.measured_kw, most_kw),
+    )
+
+
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
     """The day from `interval`, if the limits stay as they are; None with no battery, reading or prices."""
     tariff = prices(active.outlook, interval, DAY)
