@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lowmere.core.grid.section_moves import with_kept_sections
 from lowmere.core.grid.site import Branch
 from lowmere.core.grid.tree import MAX_SUMMED
+from lowmere.core.limits.layout import unsummed_warning
 from lowmere.core.protocol.codec import encode
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.replica.api.farms import remove_farm
@@ -45,6 +46,15 @@ def test_a_new_site_moves_no_other_farm_between_sections_alone():
     before = replace(feeder, sites=feeder.sites[:-1])
     assert shown(before, feeder)
     assert following(before, feeder).sections[:-1] == before.sections
+
+
+def test_listing_a_site_at_the_head_takes_a_branchs_sum_away_only_once_it_is_installed_and_then_says_so():
+    feeder = with_tree((SPUR, 9))
+    before, installed = (replace(feeder, sites=feeder.sites[:count]) for count in (9, 10))
+    listed = following(before, changed([9], installed, installed=False))
+    assert listed.tree.summed == ("spur",) and not unsummed_warning(before, listed)
+    after = following(listed, installed)
+    assert set(after.sections) == {0} and "branch spur loses its sum" in unsummed_warning(listed, after)
 
 
 async def test_the_stored_roster_keeps_farms_in_their_sections():
@@ -84,7 +94,8 @@ def test_no_change_to_a_random_tree_shows_another_farm_and_most_farms_are_summed
             was, (wanted, named) = feeder, a_change(rng, feeder, step)
             feeder = following(was, wanted)
             assert not shown(was, feeder, named)
-            assert min(Counter(feeder.tree.homes).values()) >= MIN_SUM
+            sizes = Counter(feeder.tree.homes)
+            assert all(size >= MIN_SUM for name, size in sizes.items() if name or 0 in feeder.sections)
             assert len(feeder.tree.summed) <= MAX_SUMMED
         kept, everyone = kept + len(feeder.kept_sections), everyone + len(feeder.sites)
     assert 0 < kept < everyone / 10

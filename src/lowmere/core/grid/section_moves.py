@@ -7,6 +7,7 @@ roster. Only a farm that the operator has put on another branch may move alone.
 
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -31,7 +32,10 @@ class _Sections:
     def __init__(self, was: Feeder, feeder: Feeder, joined: Container[str]) -> None:
         self._tree, names = feeder.tree, {HEAD, *(branch.branch_id for branch in feeder.branches)}
         before = {s.site_id: (s, home) for s, home in zip(was.sites, was.tree.homes, strict=True)}
-        self._homes = list(self._tree.homes)
+        self._installed, unlent = [site.installed for site in feeder.sites], self._tree.unlent_homes
+        # A site that is not installed is in no sum, so the head borrows no farms for such sites alone.
+        self._due = self._tree.homes if HEAD in compress(unlent, self._installed) else unlent
+        self._homes = list(self._due)
         self._origins: dict[int, tuple[str, str]] = {}  # of the summed farms: the last section, and the first
         self._others: set[int] = set()  # those that the operator has not moved
         standing = self._tree.largest.intersection(was.tree.homes)
@@ -46,7 +50,7 @@ class _Sections:
 
     def settled(self) -> list[str]:
         """The sections, with none under LEAST_SECTION, and as near to a new roster's as they may come."""
-        if not self._took(dict(enumerate(self._tree.homes))):
+        if not self._took(dict(enumerate(self._due))):
             self._merge_small()
             while any(map(self._took, self._improvements())):
                 pass
@@ -55,6 +59,11 @@ class _Sections:
     def _rows(self, name: str) -> list[int]:
         return [row for row, home in enumerate(self._homes) if home == name]
 
+    def _sizes(self, homes: list[str]) -> Counter[str]:
+        """The sites in each section. The head has none unless one of them is installed."""
+        has_head = HEAD in compress(homes, self._installed)
+        return Counter(home for home in homes if has_head or home != HEAD)
+
     def _merge_small(self) -> None:
         """A small section joins the next above. The head's borrows eight, or else takes in the smallest."""
         for name in sorted(set(self._homes) - {HEAD}, key=lambda name: (-len(self._tree.path(name)), name)):
@@ -62,7 +71,7 @@ class _Sections:
                 above = next((each for each in self._tree.path(name)[1:] if each in self._homes), HEAD)
                 self._homes = self._after(dict.fromkeys(rows, above))
         sections = sorted(map(self._rows, sorted(set(self._homes) - {HEAD})), key=len, reverse=True)
-        if sections and 0 < (size := self._homes.count(HEAD)) < LEAST_SECTION:
+        if sections and 0 < (size := self._sizes(self._homes)[HEAD]) < LEAST_SECTION:
             unsummed = (
                 [r for r in rows if r not in self._origins][: LEAST_SECTION - size] for rows in sections
             )
@@ -73,7 +82,7 @@ class _Sections:
     def _improvements(self) -> Iterator[Move]:
         """Moves to the sections that are due, from the largest to the least."""
         strays, sizes = defaultdict[tuple[str, str], list[int]](list), Counter(self._homes)
-        for row, (home, due) in enumerate(zip(self._homes, self._tree.homes, strict=True)):
+        for row, (home, due) in enumerate(zip(self._homes, self._due, strict=True)):
             if home != due:
                 strays[home, due].append(row)
         for name in dict.fromkeys(due for _, due in strays):
@@ -91,7 +100,7 @@ class _Sections:
         homes, whole = self._after(move), Counter(self._origins.values())
         parts = Counter((origin, homes[row]) for row, origin in self._origins.items())
         shown = {(self._origins[row], homes[row]) for row in self._others}
-        if not move or min(Counter(homes).values()) < LEAST_SECTION:
+        if not move or min(self._sizes(homes).values(), default=LEAST_SECTION) < LEAST_SECTION:
             return False
         if any(parts[each] < min(LEAST_SECTION, whole[each[0]]) for each in shown):
             return False

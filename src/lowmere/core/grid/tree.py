@@ -42,6 +42,7 @@ class Tree:
                 pools[parents[name]] += pools[name]
         home_of = {name: next(filter(sizes.get, path), HEAD) for name, path in self._paths.items()}
         homes, lent = [home_of[place] for place in places], _lent(sizes, pools[HEAD])
+        self.unlent_homes = tuple(homes)  # as `homes`, if the head borrowed nothing and no site were kept
         for row, home in enumerate(homes if lent.total() else ()):
             if lent[home]:
                 homes[row], lent[home] = HEAD, lent[home] - 1

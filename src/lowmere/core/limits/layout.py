@@ -54,12 +54,17 @@ def _export_problem(feeder: Feeder, cap_kw: float | None, place: str) -> str | N
 
 
 def unsummed_warning(before: Feeder, after: Feeder) -> str:
-    """A sentence for each section that a change leaves with too few installed farms for a sum; or none.
+    """A sentence for each branch or section that a change leaves with too few farms for a sum; or none.
 
     Such a change is not refused: the roster must be true, and every roll-out passes through it.
     """
-    were = _unsummed(before)
-    return "".join(
+    were, unsummed = _unsummed(before), {each.branch_id for each in after.branches} - {*after.tree.summed}
+    lost = "".join(
+        f" Warning: branch {name} loses its sum, so nothing will measure it, and its farms will charge less."
+        for name in before.tree.summed
+        if name in unsummed
+    )
+    return lost + "".join(
         f" Warning: only {count} installed farm(s) are on {f'branch {name}' if name else 'no branch'}, and a "
         f"sum needs {MIN_SUM}, so they get no grant until more are installed or the branches are changed."
         for name, count in _unsummed(after).items()

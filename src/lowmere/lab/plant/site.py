@@ -57,6 +57,7 @@ _RATINGS_AT, _TARGETS_AT, _BOUNDS_AT, _BATTERY_AT, ROW_LENGTH = np.cumsum(
     [DOUBTED + 1, _RATINGS, _TARGETS, _BOUNDS, _BATTERY]
 ).tolist()
 # A real meter's last digit moves. Without that, a trace's steady load would be tested as a stuck meter.
+# It is far under a watt, so a trace's 0 still reads as 0.
 FLICKER_KW = 1e-9
 
 

@@ -18,7 +18,7 @@ from lowmere.core.control.export import AT_LIMIT
 from lowmere.core.control.grant import NO_SIGNAL, HeardSignal
 from lowmere.core.control.health import Condition, Finding, Health, Scale
 from lowmere.core.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
-from lowmere.core.control.step import IDLE, Bounds, StepInputs, turn
+from lowmere.core.control.step import IDLE, WATT_KW, Bounds, StepInputs, turn
 from lowmere.core.control.tracking import DEMAND, SOLAR, copy_of, highest_load_kw, new_states
 from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw, lowest_during, time_of_step
@@ -320,8 +320,10 @@ class BatteryController:
         # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL) <= HUGE_IMPORT:
             demand_kw, solar_kw = trial["mean"][DEMAND : SOLAR + 1].tolist()
-            # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
-            demand_kw = demand_kw if demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
+            if max(abs(demand_kw), abs(sample.demand_kw)) < WATT_KW:  # a reading of 0, but for rounding
+                demand_kw = 0.0
+            elif demand_kw <= 0:  # Early in an interval, a late figure has yet to show a step.
+                demand_kw = highest_load_kw(trial) + sample.solar_kw
             self.observe(interval, SiteReading(demand_kw, solar_kw, sample.stored_kwh))
             self.grid_charging_limit = self._why_no_grid_charging(moment, sample, interval)
             inputs = self.plan(moment, interval)
