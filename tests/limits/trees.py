@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery, Branch, Feeder, Site
-from lowmere.core.limits.branch_parts import for_farms, may_be_signalled
+from lowmere.core.limits.branch_parts import Links, for_farms, may_be_signalled
 from lowmere.core.limits.envelope import binding_limits
 from lowmere.core.protocol.caps import with_other_caps
 from tests.limits.coop import FEEDER, Coop
@@ -65,7 +65,7 @@ class TreeCoop(Coop):
         outlook, self.now = with_other_caps(super().outlook, feeder, self.caps, self.now), was
         outlook = replace(outlook, branches=tuple((each.branch_id, each.cap_kw) for each in feeder.branches))
         connected = {site.site_id for row, site in enumerate(feeder.sites) if row not in away}
-        return for_farms(outlook, feeder, self.state, connected)
+        return for_farms(outlook, feeder, self.state, Links(connected))
 
     @property
     def outlook(self):

@@ -3,19 +3,26 @@
 import itertools
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.cap_schedule import CapSchedule, Period
 from lowmere.core.grid.local_hours import QUARTERS
 from lowmere.core.grid.site import Branch
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.grid.time import time_at
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import CheckState, dump_state
+from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.live.interface import CapsInForce
 from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import NewRoundInputs
+from lowmere.core.protocol.messages import NewRoundInputs, SignedOutcome
 from lowmere.core.protocol.owner.by_tariff import by_tariff
 from lowmere.core.protocol.price_book import PriceBook
+from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.summing import outlook_digest
 from lowmere.errors import UserError
 from lowmere.replica.api.caps import add_cap, cancel_cap, list_caps, load_caps
@@ -27,6 +34,7 @@ from lowmere.store.audit import cap_id
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, caps_of, founded, orders_of
+from tests.limits.trees import with_tree
 
 NOW = int(NOW_S // 900)
 SITES = tuple(
@@ -121,6 +129,33 @@ async def test_a_cap_that_was_insisted_on_is_listed_as_not_held_until_its_farm_i
         call.client.put(KEYS.reports, encode([ReportGroup(Report(version, ()), (IDS[2],))]))
         await load_caps(call, "feeder", [NewTemporaryCap(5, site_id=each) for each in IDS[2:4]], insist=True)
         assert [cap.unheld.partition(",")[0] for cap in await list_caps(call, "feeder")] == [words, ""]
+
+
+@pytest.mark.parametrize("evidence", ["its report", "the last round"])
+async def test_a_cap_on_export_that_a_farm_with_no_solar_limit_can_pass_is_not_held(evidence):
+    call, fault = await coop(), Report("0.7.0", ("limit",), response_s=5)
+    if evidence == "its report":
+        call.client.put(KEYS.reports, encode([ReportGroup(fault, (IDS[2],))]))
+    else:
+        state = CheckState(peaks=dict.fromkeys(IDS, pack(np.ones(DAY_PARTS))), curtailing=(IDS[1], *IDS[3:]))
+        call.client.put(KEYS.head, encode(Head(SignedOutcome(b"", ()), dump_state(state))))
+    caps = [NewTemporaryCap(kw, branch_id="mill", direction="export") for kw in (79, 80)]
+    with pytest.raises(UserError, match=f"{IDS[2]} can't limit solar, so 80 kW"):
+        await add_cap(call, "feeder", caps[0])
+    await load_caps(call, "feeder", [*caps, NewTemporaryCap(5, site_id=IDS[2])], insist=True)
+    assert [cap.cap_kw for cap in await list_caps(call, "feeder") if cap.unheld] == [79]
+
+
+async def test_a_timed_cap_on_a_summed_branchs_export_is_measured_though_it_has_no_usual_one():
+    feeder, loop = with_tree((Branch("mill", 900.0), 10)), FeederLoop()
+
+    def measured(now, caps):
+        loop.follow(CapsInForce(feeder, PriceBook().outlook(now, feeder, caps)))
+        return {each.name: each.cap_kw(now * 900) for each in loop.constraints if each.side < 0}
+
+    cap = TemporaryCap(NOW, NOW + 4, 100.0, 0, branch_id="mill", direction="export")
+    assert (measured(NOW, []), measured(NOW, [cap])) == ({}, {"export branch mill": 100})
+    assert (measured(NOW + 4, []), measured(NOW + 8, [])) == ({"export branch mill": 4000}, {})
 
 
 async def test_a_feeder_with_no_export_cap_is_told_to_set_one_but_its_sites_need_none():

@@ -353,6 +353,8 @@ class FarmApp:
             and not (battery.site.curtails and battery.can_curtail)
         ):
             return "it is not set up to limit its solar"
+        if "export" in directions and not battery.inverter.is_believed:
+            return "its inverter has ignored a limit within the last day"
         return ""
 
     def _troubles(self) -> dict[str, str]:

@@ -23,7 +23,7 @@ MESSAGE_MEANINGS = {
     "Sketch": "as a keeper, its part in checking other farms' proofs",
     "MaskTotal": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
-    "SiteConfigAck": "that it has saved a changed share, battery or connection",
+    "SiteConfigAck": "that it has saved a changed share, battery, connection or part of a cap",
     "Renew": "its name and public key, to renew its certificate or get one for a new key",
     "NewerVersion": "the co-op's own signed outcome, given back after a restore",
     "PadStock": "shares of an hour's one-time pads for the live sum; no reading",

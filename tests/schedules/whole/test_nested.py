@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import still_open
 from tests.schedules.whole import plant
 from tests.schedules.whole.harsh import drawn_harsh
+from tests.schedules.whole.operating import API
 from tests.schedules.whole.scenario import Fault, Scenario
 from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.visits import now, run, until, watch
@@ -76,7 +76,6 @@ def test_a_branch_goes_on_exporting_after_a_takeover_in_the_round_in_which_its_c
     assert not World(Scenario((), plant.TREE, round_s=120, beat_s=2)).run(errand).breach
 
 
-@still_open("a new owner opens the round before any farm is back, and parts rise only with a round")
 def test_a_branch_goes_on_exporting_after_a_takeover_just_as_the_round_after_a_cut_opens():
     async def errand(world: World) -> None:
         await next_outcome(world)
@@ -90,6 +89,33 @@ def test_a_branch_goes_on_exporting_after_a_takeover_just_as_the_round_after_a_c
     seen_kw = []
     run(errand, kind=plant.TREE, round_s=60)
     assert seen_kw == [pytest.approx(60)]
+
+
+def test_a_hung_farm_comes_off_its_branchs_new_export_cap_until_it_has_acknowledged_its_part():
+    async def errand(world: World) -> None:
+        await next_outcome(world)
+        hang = asyncio.create_task(world.faults.play(Fault(0, "pause", MILL[0], "", 40)))
+        await asyncio.sleep(1)
+        await world.operator.add_branch_cap("mill", 60.0, "export")
+        await asyncio.sleep(12)
+        assert mills_export_kw(world) == pytest.approx(100 / 3), "the others leave it all of the cap"
+        alarms = (await world.operator.call("GET", f"{API}/status"))["alarms"]
+        assert any(each["kind"] == "export_cap_unheld" and MILL[0] in each["text"] for each in alarms)
+        await hang
+        await until(lambda: mills_export_kw(world) == pytest.approx(60), 30)
+
+    run(errand, kind=plant.TREE, round_s=200)
+
+
+def test_an_inverter_that_stops_obeying_in_mid_round_comes_off_its_branchs_export_cap():
+    async def errand(world: World) -> None:
+        await next_outcome(world)
+        world.yards[MILL[0]].can_curtail = False
+        await until(lambda: mills_export_kw(world) == pytest.approx(100 - plant.SUNNY_EXPORT_KW), 30)
+        world.yards[MILL[0]].can_curtail = True
+        await until(lambda: mills_export_kw(world) == pytest.approx(100), 30)
+
+    run(errand, kind=plant.TREE, round_s=200)
 
 
 def test_a_branchs_export_cap_holds_if_it_is_cancelled_and_set_again_with_a_farm_cut_off_in_between():

@@ -134,6 +134,10 @@ class RoundInputs(msgspec.Struct, frozen=True):
         own = (span for each in self.site_limits or () if each.branch_id == branch_id for span in each.spans)
         return own if branch_id else self.export_caps or ()
 
+    def branches_with_export_caps(self) -> list[str]:
+        """The branches that have any cap on export, usual or temporary."""
+        return [each.branch_id for each in self.site_limits or () if each.branch_id]
+
     def farms_with_parts(self) -> set[str]:
         """The farms that are to hold a part of a branch's cap on export."""
         return {site_id for each in self.site_limits or () if each.branch_id for site_id, _ in each.parts}
@@ -165,6 +169,12 @@ class RoundInputs(msgspec.Struct, frozen=True):
             if farm_id == site_id and part and not each.branch_id
         )
         return float(max([0.0, *needs_kw]))
+
+    def with_charging_of(self, other: "RoundInputs") -> "RoundInputs":
+        """These inputs, with the other's limits on charging."""
+        on_charging = (each for each in other.charge_limits or () if each.branch_id)
+        limits = *on_charging, *(each for each in self.charge_limits or () if not each.branch_id)
+        return msgspec.structs.replace(self, charge_limits=limits or msgspec.UNSET)
 
     def limits_by_farm(self) -> dict[str, dict[str, tuple[SiteLimit | ChargeLimit, ...]]]:
         """Each farm's own parts of the `site_limits` and the `charge_limits`, under those names."""

@@ -9,42 +9,51 @@ The second fits while the others are at their bounds, so a farm still charges wh
 It charges from the grid only by a grant, and is signalled only while the limit that it has heard still holds.
 
 On export, a farm holds its part however long it is cut off. So a part falls at once, but rises only into what
-no farm can still hold. One that can't curtail, or has no link and has not heard of a cap this low, comes off
-the cap first. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
+no farm can still hold. One that can't curtail, or does not answer and has not heard of a cap this low, comes
+off the cap first. journal/decisions/holding-a-branch-with-no-sum.md has the trials.
 """
 
 from collections.abc import Collection, Container, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm
 from lowmere.core.grid.arrays import Bools, pack, slots_from, unpack
 from lowmere.core.grid.cap_schedule import CapSpan, lowest_by_step_kw
 from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.tariff import LATER_HORIZON, ChargeLimit, RoundInputs, SiteLimit
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
+from lowmere.core.limits.export import branch_export_alarms
 from lowmere.core.limits.export_parts import due_parts
-from lowmere.core.limits.needed_solar import solar_needs
+from lowmere.core.limits.needed_solar import needed_solar_alarms, solar_needs
 from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.state import CheckState, HeardCaps, load_state
 
 
-def for_farms(
-    outlook: RoundInputs, feeder: Feeder, merge_state: bytes, connected: Container[str]
-) -> RoundInputs:
+class Links(NamedTuple):
+    """What an owner knows of its farms that the check's state does not."""
+
+    answering: Container[str]  # the farms that hear, and acknowledge, what is sent now
+    unable: Container[str] = ()  # those that report that they can't limit their solar
+    opened: RoundInputs | None = None  # that the last round opened with. Any farm may hold it.
+
+
+def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes, links: Links) -> RoundInputs:
     """The operator's caps as farms are to hear them, given the check's state and who can hear them now."""
     if not (feeder.branches or outlook.site_limits):
         return outlook
     state, summed = load_state(merge_state), feeder.tree.summed
+    on_charging = _charge_limits(outlook, feeder, state)
     return replace(
         outlook,
-        site_limits=tuple(_site_limits(outlook, feeder, state, connected)) or UNSET,
-        charge_limits=(*_charge_limits(outlook, feeder, state), *solar_needs(outlook, feeder, state))
-        or UNSET,
+        site_limits=tuple(limit for limit, _ in _site_limits(outlook, feeder, state, links)) or UNSET,
+        charge_limits=(*on_charging, *solar_needs(outlook, feeder, state)) or UNSET,
         branches=tuple(each for each in outlook.branches if each[0] in summed),
         branch_caps=tuple(each for each in outlook.branch_caps if each[0] in summed),
         stepped_caps=tuple(each for each in outlook.stepped_caps or () if each[0] in ("", *summed)) or UNSET,
@@ -52,20 +61,38 @@ def for_farms(
     )
 
 
+def unheld_alarms(
+    outlook: RoundInputs, heard: RoundInputs, feeder: Feeder, merge_state: bytes, links: Links
+) -> tuple[Alarm, ...]:
+    """Why farms may pass a cap on export, given the operator's `outlook`, which they have `heard` thus."""
+    if not (heard.site_limits or heard.charge_limits):
+        return ()
+    state = load_state(merge_state)
+    holders = {limit.branch_id: own for limit, own in _site_limits(outlook, feeder, state, links)}
+    # Before a round has asked them, no farm has a part, and so none is to be named.
+    unheld = branch_export_alarms(feeder, state, outlook, holders) if state.peaks else ()
+    return *unheld, *needed_solar_alarms(feeder, state, heard)
+
+
 def _site_limits(
-    outlook: RoundInputs, feeder: Feeder, state: CheckState, connected: Container[str]
-) -> Iterator[SiteLimit]:
-    """With no part above what its farm may hold, and less the farms that may hold none."""
-    curtailing = set(state.curtailing)
+    outlook: RoundInputs, feeder: Feeder, state: CheckState, links: Links
+) -> Iterator[tuple[SiteLimit, set[str]]]:
+    """Each with no part above what its farm may hold, and less the farms that may hold none; and the rest."""
+    curtailing = {site_id for site_id in state.curtailing if site_id not in links.unable}
+    opened = {each.branch_id: each.net_spans for each in (links.opened and links.opened.site_limits) or ()}
     for limit in outlook.site_limits or ():
+        holders = set[str]()
         if name := limit.branch_id:
             held, sites = state.export_parts.get(name, {}), feeder.sites_under(name)
             parts = tuple((site_id, min(part, held.get(site_id, 0.0))) for site_id, part in limit.parts)
             limit, able = limit._replace(parts=parts), curtailing.intersection(dict(parts))
-            linked = {site_id for site_id in able if site_id in connected}
-            hoped = _held_by(limit, sites, linked | able.intersection(_holders(state, name)))
-            limit = _held_by(limit, sites, linked) if _is_news(hoped, state, outlook.now) else hoped
-        yield limit
+            linked = {site_id for site_id in able if site_id in links.answering}
+            holders = linked | able.intersection(_holders(state, name))
+            hoped = _held_by(limit, sites, holders)
+            is_under_opened = links.opened and _is_lower(hoped.net_spans, opened.get(name, ()), outlook.now)
+            holders = linked if is_under_opened or _is_news(hoped, state, outlook.now) else holders
+            limit = _held_by(limit, sites, holders)
+        yield limit, holders
 
 
 def _held_by(limit: SiteLimit, sites: Iterable[Site], holders: Container[str]) -> SiteLimit:
@@ -81,10 +108,13 @@ def _holders(state: CheckState, branch_id: str) -> tuple[str, ...]:
 
 def _is_news(limit: SiteLimit, state: CheckState, now: int) -> bool:
     """Whether a branch's caps on export are, at any time to come, under those of the last round."""
-    both = limit.net_spans, state.heard_exports.get(limit.branch_id, HeardCaps()).spans
-    if both[0] == both[1]:
+    return _is_lower(limit.net_spans, state.heard_exports.get(limit.branch_id, HeardCaps()).spans, now)
+
+
+def _is_lower(spans: tuple[CapSpan, ...], was: tuple[CapSpan, ...], now: int) -> bool:
+    if spans == was:
         return False
-    now_kw, was_kw = (lowest_by_step_kw(spans, now, LATER_HORIZON) for spans in both)
+    now_kw, was_kw = (lowest_by_step_kw(each, now, LATER_HORIZON) for each in (spans, was))
     return bool((now_kw < was_kw).any())
 
 

@@ -193,6 +193,7 @@ def check_round(
         each.checked_peak_kw <= each.cap_kw for each in (whole.result, *results.values())
     )
     result = CheckResult(**asdict(whole.result))
+    holders = {name: heard.holders for name, heard in state.heard_exports.items()}
     if not passes and result.reason.startswith(PASSED):
         result = replace(result, reason=f"a branch does not fit, though the feeder {result.reason}")
     result = replace(
@@ -207,7 +208,7 @@ def check_round(
         + alarms.beyond_connections(farms)
         + sums.notices
         + short
-        + branch_export_alarms(feeder, state, outlook),
+        + branch_export_alarms(feeder, state, outlook, holders),
         over_listing=tuple(farms.site_ids[i] for i in np.flatnonzero(farms.is_over_listing)),
         branches={each: replace(own, alarms=()) for each, own in results.items()},
     )

@@ -19,7 +19,7 @@ export its part of what is needed, and an alarm says so. journal/decisions/expor
 the other rules that were tried.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -32,8 +32,8 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.alarms import on_branch, slot_in_words
 from lowmere.core.limits.envelope import ALL_ZERO, ROUNDING, SafetyLimits, has_tag, site_tags
 from lowmere.core.limits.needed_solar import unsummed_needs_kw
-from lowmere.core.limits.reserve import FarmBounds, summed_under
-from lowmere.core.limits.state import CheckState, HeardCaps
+from lowmere.core.limits.reserve import FarmBounds, farm_bounds, summed_under
+from lowmere.core.limits.state import CheckState
 
 SHARED = 0.98  # of the cap. The rest is for farms' meters' errors, and the seconds that inverters take.
 AMPLE = 8.0  # times a farm's usual export: room that no weather fills
@@ -200,13 +200,17 @@ def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tu
     return tuple(found)
 
 
-def branch_export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tuple[Alarm, ...]:
-    """Names the farms that hold no part, on the branch where they leave the least of its next day's cap."""
+def branch_export_alarms(
+    feeder: Feeder, state: CheckState, outlook: RoundInputs, holders: Mapping[str, Iterable[str]]
+) -> tuple[Alarm, ...]:
+    """Names the farms that hold no part, on the branch where they leave the least of its next day's cap.
+
+    `holders` has, by branch, the farms that do.
+    """
     curtailing, found = set(state.curtailing), []
     for limit in (each for each in outlook.site_limits or () if each.branch_id):
         name, cap_kw = limit.branch_id, lowest_during(limit.spans, outlook.now, outlook.now + DAY)
-        holders = state.heard_exports.get(name, HeardCaps()).holders
-        known = replace(state, curtailing=tuple(curtailing.intersection(holders)))
+        known = replace(state, curtailing=tuple(curtailing.intersection(holders.get(name, ()))))
         own = replace(feeder, sites=feeder.sites_under(name))
         unproved_kw = sum(_unproved_kw(own, known).values())
         if cap_kw < np.inf and (unproved_kw or own.uncurtailed_kw > cap_kw):
@@ -215,6 +219,15 @@ def branch_export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs
         return ()
     _, name, own, known, cap_kw = min(found)
     return tuple(on_branch(name, alarm) for alarm in _not_curtailing(own, known, cap_kw))
+
+
+def unproved_in_sun(feeder: Feeder, state: CheckState, now: int) -> list[str]:
+    """The farms that have not shown that they curtail, though by interval `now` their sun may be up."""
+    if not feeder.branches and feeder.export_cap_kw is None:  # No round has kept their answers.
+        return []
+    farms, sunless = farm_bounds(feeder, state), set(state.sunless)
+    is_awake = dict(zip(farms.site_ids, farms.may_export(now % DAY) & ~farms.is_unheard, strict=True))
+    return [each for each in _unproved_kw(feeder, state) if is_awake[each] and each not in sunless]
 
 
 def _held_needs(feeder: Feeder, state: CheckState, checked: Bools) -> Iterator[tuple[str, bytes]]:
@@ -279,7 +292,8 @@ def _due_shares(feeder: Feeder, state: CheckState) -> Floats:
             left = group * (1 - shares - rise)
             rise += left * _part(kw - group * (shares + rise) @ size_kw, left @ size_kw)
         shares += rise * _part(shared_kw - shares @ size_kw, rise @ size_kw)
-    return shares.clip(max=1)
+    due: Floats = shares.clip(max=1)
+    return due
 
 
 def _unsummed_needs(feeder: Feeder, state: CheckState) -> Floats:

@@ -36,11 +36,11 @@ def solar_needs(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iter
     for name, cap_kw, load_kw in _unsummed_loads_kw(feeder, state) if capped else ():
         cuts = [span for each, span in outlook.branch_caps if each == name]
         needed_kw = load_kw[slots_from(outlook.now)] - lowest_kw(cuts, outlook.now, DAY).clip(max=cap_kw)
-        later = [(outlook.now + DAY, NO_END, cap_kw)]
-        later += [(max(start, later[0][0]), end, kw) for start, end, kw in cuts if end > later[0][0]]
-        rooms = [(start, end, kw - float(load_kw.max())) for start, end, kw in later]
+        later = (span for span in ((0, NO_END, cap_kw), *cuts) if span[1] > outlook.now + DAY)
+        rooms = _rooms(needed_kw, outlook.now)
+        rooms += [(max(start, outlook.now + DAY), end, kw - float(load_kw.max())) for start, end, kw in later]
         parts = ((site, 1.0) for site in _curtailing(feeder, name) if site.site_id in capped)
-        yield from _told(name, _rooms(needed_kw, outlook.now) + rooms, parts)
+        yield from _told(name, rooms, parts)
     for name, packed in state.needed_solar_kw.items() if limited else ():
         sites, needed_kw = _curtailing(feeder, name), unpack(packed)[slots_from(outlook.now)]
         whole_kw = sum(site.connection_kw[1] for site in sites if _has_panels(site.site_id, state))

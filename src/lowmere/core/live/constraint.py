@@ -4,7 +4,7 @@ The feeder and each summed branch have one on their import, and perhaps one on t
 out from the roster, the last round and the operator's caps, so a new owner gets the same ones.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -90,8 +90,11 @@ class Constraint(NamedTuple):
         return self._replace(caps_kw=by_slot_kw.tolist(), steps_kw=steps_kw)
 
 
-def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
-    """On import, the feeder's and its summed branches', with parents first. Then the same on export."""
+def constraints_of(feeder: Feeder, merge_state: bytes, timed: Container[str] = ()) -> list[Constraint]:
+    """On import, the feeder's and its summed branches', with parents first. Then the same on export.
+
+    A `timed` branch has a temporary cap on export. If it has no usual one, that is its connections.
+    """
     imports, exports = [], []
     for branch in None, *feeder.summed_branches:
         bounds, sold_kw, allowance_kw = live_limits(feeder, merge_state, branch)
@@ -113,7 +116,9 @@ def constraints_of(feeder: Feeder, merge_state: bytes) -> list[Constraint]:
             allowance_kw=allowance_kw.tolist(),
         )
         imports.append(own)
-        if (cap_kw := (branch or feeder).export_cap_kw) is not None:
+        if (cap_kw := (branch or feeder).export_cap_kw) is None and at in timed:
+            cap_kw = float(part.connections_kw[1])
+        if cap_kw is not None:
             own = own._replace(name=constraint_name(EXPORT, at), kind=EXPORT, nominal_kw=cap_kw)
             exporters = None if branch else Exporters(feeder, load_state(merge_state))
             exports.append(

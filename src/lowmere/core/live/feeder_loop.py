@@ -11,8 +11,9 @@ from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 
+from lowmere.alarms import only_alarms, only_notices
 from lowmere.core.grid.arrays import Bools
-from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.branch_parts import may_be_signalled
 from lowmere.core.live.beyond_listings import FarmsBeyond
@@ -44,6 +45,8 @@ class FeederLoop:
         self.meters_branch: Mapping[str, str] = {}  # by enrolled meter; empty for one at the feeder's head
         self.is_urgent = False  # An order is ending charging that leases on export count on.
         self._caps: CapsInForce | None = None
+        # By branch: when it last had a cap on export. It is measured for another hour, to finish its record.
+        self._timed_exports: dict[str, int] = {}
         self._merge_state, self._may_signal = b"", np.ones((DAY, 0), bool)  # by slot and farm
         self._ranges: dict[Quantity, Ranges] = {}
         self._clock = ClockDoubt()
@@ -63,17 +66,20 @@ class FeederLoop:
                 self._merge_state = each.merge_state
         if not (news and self._caps):
             return
-        if (was, merge_state) != (self._feeder, self._merge_state):
+        timed, now = self._timed_exports, self._caps.outlook.now
+        self._timed_exports = {name: at for name, at in timed.items() if now <= at + INTERVALS_PER_HOUR}
+        self._timed_exports |= dict.fromkeys(self._caps.outlook.branches_with_export_caps(), now)
+        if (was, merge_state, timed.keys()) != (self._feeder, self._merge_state, self._timed_exports.keys()):
             self._follow_roster(was, self._feeder)
         self.constraints = [each.under(self._caps.outlook) for each in self.constraints]
-        self._may_signal = may_be_signalled(self._feeder, self._merge_state, *self._caps[1:])
+        self._may_signal = may_be_signalled(self._feeder, self._merge_state, *self._caps[1:3])
         if any(isinstance(each, SentToShares) for each in news):
             self.is_urgent = any(each.side < 0 and own.sent for each, own in self._measured_at(""))
 
     def _follow_roster(self, was: Feeder, feeder: Feeder) -> None:
         """Work out the constraints again. Leases and sums over other farms or batteries no longer count."""
         last = {each.name: each.farms for each in self.constraints}
-        self.constraints = constraints_of(feeder, self._merge_state)
+        self.constraints = constraints_of(feeder, self._merge_state, self._timed_exports)
         self._fit_state()
         for each in self.constraints:
             if each.farms != last.get(each.name):
@@ -311,7 +317,9 @@ class FeederLoop:
     def status(self, now_s: float) -> LiveStatus:
         """The flow under each cap, the last signal and the meters' faults, as of `now_s`."""
         beyond = () if self.is_metered else self._beyond.alarms(self._feeder.overruled)
-        return self._report(now_s).status(beyond, self.responses.notices() + self._clock.notices())
+        unheld = self._caps.alarms if self._caps else ()
+        notices = self.responses.notices() + self._clock.notices() + only_notices(unheld)
+        return self._report(now_s).status(beyond + only_alarms(unheld), notices)
 
     def _report(self, now_s: float) -> Report:
         response_s = self.responses.allowed_s

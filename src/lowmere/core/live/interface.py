@@ -20,6 +20,7 @@ class CapsInForce(NamedTuple):
     feeder: Feeder
     outlook: RoundInputs
     opened: RoundInputs | None = None  # that the last round opened with; some farms may have heard no more
+    alarms: tuple[Alarm, ...] = ()  # of caps on export that farms may not hold
 
 
 class RoundChecked(NamedTuple):

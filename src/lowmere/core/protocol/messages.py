@@ -149,6 +149,7 @@ Fault = Literal[
     "format",  # An owner records this one, for a farm that was refused for its wire format.
 ]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
+NO_SOLAR_LIMIT = frozenset({"limit", "solar"})  # With either, a farm can't be counted on to curtail.
 
 
 class HealthReport(Message, frozen=True):
@@ -175,9 +176,10 @@ class SiteConfig(Message, frozen=True):
 
 
 class SiteConfigAck(Message, frozen=True):
-    """Says that a `SiteConfig` is on the farm's disk."""
+    """Says that a `SiteConfig` is on the farm's disk, or else the `NewRoundInputs` with these `parts`."""
 
     edition: int
+    parts: Number = 0
 
 
 class Renew(Message, frozen=True):
@@ -345,6 +347,7 @@ class NewRoundInputs(Message, frozen=True):
 
     outlook: RoundInputs
     round: Number = 0  # the last that had begun. Only a later round's `Open` brings newer ones.
+    parts: Number = 0  # If not 0, a farm with a part of a branch's cap on export acknowledges it by this.
 
 
 class Absence(Message, frozen=True):

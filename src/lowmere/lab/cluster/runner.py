@@ -18,7 +18,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.limits.branch_parts import for_farms
+from lowmere.core.limits.branch_parts import Links, for_farms
 from lowmere.core.protocol.caps import TemporaryCap, with_other_caps
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.farm.machine import Dispatch
@@ -178,7 +178,7 @@ class Runner:
                 await self._cluster.ask(partial(_store_caps, feeder.feeder_id, caps))
                 outlook = outlook_at(first, feeder.cap_kw, (), caps)
                 outlooks[feeder.feeder_id] = for_farms(
-                    with_other_caps(outlook, feeder, caps, first), feeder, b"", ()
+                    with_other_caps(outlook, feeder, caps, first), feeder, b"", Links(())
                 )
         await self._server.ask_hosts(lambda _: control.AwaitInputs(outlooks, wait_s))
 

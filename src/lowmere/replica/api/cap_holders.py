@@ -6,19 +6,33 @@ from typing import NamedTuple
 
 from lowmere.core.grid.cap_schedule import Direction
 from lowmere.core.grid.site import Feeder, Site, uncurtailed_kw
-from lowmere.replica.owner.status_records.farm_reports import Report
+from lowmere.core.limits.export import unproved_in_sun
+from lowmere.core.limits.state import load_state
+from lowmere.core.protocol.messages import NO_SOLAR_LIMIT
+from lowmere.core.protocol.records import Head
+from lowmere.replica.owner.status_records.farm_reports import SOFTWARE, Report, read_reports
+from lowmere.store.client import Client, read_record
+from lowmere.store.layout import FeederKeys
 
 _BEFORE_SITE_LIMITS = re.compile(r"0\.[0-6]\b")  # Lowmere's versions
-_LIMIT_FAULT = "limit"  # of a farm that is in shadow mode, or not set up to curtail
+_LIMIT_FAULT = "limit"  # of a farm that is in shadow mode, or that can't curtail
 
 
 def unable_farms(reports: Mapping[str, Report]) -> dict[str, Report]:
-    """The reports that say that a farm holds no limit of its own."""
+    """The reports that say that a farm holds no limit of its own, or none on its solar."""
     return {
         site_id: report
         for site_id, report in reports.items()
-        if _BEFORE_SITE_LIMITS.match(report.software) or _LIMIT_FAULT in report.faults
+        if _BEFORE_SITE_LIMITS.match(report.software) or NO_SOLAR_LIMIT.intersection(report.faults)
     }
+
+
+async def read_unable(client: Client, feeder: Feeder, now: int) -> dict[str, Report]:
+    """`unable_farms`, and those that the last round found not to curtail. Uncapped, they report no fault."""
+    head = await read_record(client, FeederKeys(feeder.feeder_id).head, Head)
+    unproved = unproved_in_sun(feeder, load_state(head.merge_state), now) if head else ()
+    reported = unable_farms(await read_reports(client, feeder.feeder_id))
+    return dict.fromkeys(unproved, Report(SOFTWARE, ("solar",))) | reported
 
 
 class Holders(NamedTuple):
@@ -27,30 +41,37 @@ class Holders(NamedTuple):
     is_one_site: bool = False
     unlimited_kw: float = 0.0  # the export connections of those that are listed with nothing to limit them
     obstacle: str = ""  # a sentence about one that holds no limit
+    unable: tuple[Site, ...] = ()  # those that are listed as curtailing, and don't
 
     @classmethod
     def of(cls, sites: Sequence[Site], unable: Mapping[str, Report], is_one_site: bool) -> "Holders":
-        """Among several, a farm that reports a fault comes off a cap first, so the others hold it."""
-        unlimited_kw = uncurtailed_kw(sites)
-        for name in (site.site_id for site in sites if site.site_id in unable):
-            if _BEFORE_SITE_LIMITS.match(version := unable[name].software):
-                sentence = f"{name} runs Lowmere {version}, and holds this only once upgraded."
-                return cls(is_one_site, unlimited_kw, sentence)
-            if is_one_site:
-                return cls(
-                    is_one_site, unlimited_kw, f"{name} reports that it can't hold a limit of its own."
-                )
-        if is_one_site and not sites[0].installed:
-            return cls(
-                True, unlimited_kw, f"{sites[0].site_id} has no controller yet, so nothing holds its limit."
-            )
-        return cls(is_one_site, unlimited_kw)
+        """Among several, a farm that can't curtail comes off a cap first, so the others hold what is left."""
+        reported = [site for site in sites if site.site_id in unable]
+        obstacles = (_obstacle(site.site_id, unable[site.site_id], is_one_site) for site in reported)
+        obstacle = next(filter(None, obstacles), "")
+        if is_one_site and not (obstacle or sites[0].installed):
+            obstacle = f"{sites[0].site_id} has no controller yet, so nothing holds its limit."
+        curtailing = tuple(site for site in reported if site.installed and site.curtails)
+        return cls(is_one_site, uncurtailed_kw(sites), obstacle, curtailing)
 
     def why_unheld(self, direction: Direction, cap_kw: float) -> str:
         """A sentence, if they may pass such a cap; else empty."""
-        if direction == "export" and (kw := self.unlimited_kw) > cap_kw:
+        if direction != "export":
+            return self.obstacle * self.is_one_site
+        if (kw := self.unlimited_kw) > cap_kw:
             return f"sites that are listed as not curtailing, or not installed, may export {kw:g} kW there."
-        return self.obstacle if direction == "export" or self.is_one_site else ""
+        if self.obstacle or (kw := kw + sum(site.connection_kw[1] for site in self.unable)) <= cap_kw:
+            return self.obstacle
+        names = self.unable[0].site_id + f" and {len(self.unable) - 1} more" * (len(self.unable) > 1)
+        return f"{names} can't limit solar, so {kw:g} kW may be exported there."
+
+
+def _obstacle(site_id: str, report: Report, is_one_site: bool) -> str:
+    """A farm whose battery is steered, and that reports `limit`, lacks only a limit on its solar."""
+    if _BEFORE_SITE_LIMITS.match(report.software):
+        return f"{site_id} runs Lowmere {report.software}, and holds this only once upgraded."
+    is_unsteered = _LIMIT_FAULT in report.faults and report.response_s == 0
+    return f"{site_id} reports that it can't hold a limit of its own." * (is_one_site and is_unsteered)
 
 
 def holders_of(feeder: Feeder, branch_id: str, site_id: str, unable: Mapping[str, Report]) -> Holders:

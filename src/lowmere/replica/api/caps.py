@@ -16,7 +16,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
-from lowmere.replica.api.cap_holders import holders_of, unable_farms
+from lowmere.replica.api.cap_holders import holders_of, read_unable
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
@@ -27,7 +27,6 @@ from lowmere.replica.api.routes import (
     Transaction,
     refuse_doubts,
 )
-from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.ownership.clock_guard import is_in_the_future
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
@@ -57,9 +56,7 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     # An event's limit is stored even if it is over the usual cap, in case that is raised.
     caps = (cap for cap in caps if not cap.event_id or _may_bind(cap, feeder))
     listed = [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
-    holders = cache(
-        partial(holders_of, feeder, unable=unable_farms(await read_reports(call.client, feeder_id)))
-    )
+    holders = cache(partial(holders_of, feeder, unable=await read_unable(call.client, feeder, now)))
     return [
         replace(cap, unheld=holders(cap.branch_id, cap.site_id).why_unheld(cap.direction, cap.cap_kw))
         for cap in listed
@@ -114,7 +111,7 @@ async def _add(
     new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
     unable = {}
     if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
-        unable = unable_farms(await read_reports(call.client, feeder_id))
+        unable = await read_unable(call.client, feeder, new[0].announced)
     refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, unable)), insist)
 
     before = caps_in(stored, now := new[0].announced)

@@ -64,10 +64,10 @@ def limits_now(
             cap_kw = timed_kw.get((direction, limit.branch_id, ""), math.inf)
             if (cap_kw := cap_kw if usual_kw is None else min(cap_kw, usual_kw)) < math.inf:
                 kind = "branch" if limit.branch_id and direction == "import" else direction
-                is_summed = limit.is_summed and usual_kw is not None
                 place = direction, limit.branch_id, limit.depth, limit.farms
                 name = constraint_name(kind, limit.branch_id)
-                yield LimitNow(name, *place, cap_kw, usual_kw, is_summed, limited[direction, limit.branch_id])
+                sites = limited[direction, limit.branch_id]
+                yield LimitNow(name, *place, cap_kw, usual_kw, limit.is_summed, sites)
 
     return tuple(each for limit in limits for each in of(limit))
 

@@ -14,6 +14,7 @@ from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.messages import (
+    NO_SOLAR_LIMIT,
     Ack,
     FromFarm,
     HealthReport,
@@ -241,9 +242,11 @@ class Owner:
             case HealthReport():
                 self.new_reports[site_id] = message
                 self.live_loop.responses.report(site_id, message.response_s)
-                return
+                machine.holders.reported(site_id, not NO_SOLAR_LIMIT.isdisjoint(message.faults))
             case Rejected():
                 machine.reject(site_id, message)
+            case SiteConfigAck() if message.parts:
+                machine.holders.acknowledged(site_id, message.parts)
             case SiteConfigAck():
                 self.roster_sync.confirmed(site_id, message)
             case Hello() | Renew() | Sealed():

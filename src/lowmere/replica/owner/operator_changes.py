@@ -27,7 +27,7 @@ class OperatorChanges:
         flush: Callable[[RoundMachine], None],
     ) -> None:
         """`flush` sends what the machine then has to say."""
-        self.are_unread = self._has_gathered = False
+        self.are_unread = False
         self._feeder_id, self._log, self._roster_sync = feeder_id, log, roster_sync
         self._basis: object = None  # all that the last revision rested on
         self._clock, self._follow_meters, self._flush = clock, follow_meters, flush
@@ -44,13 +44,6 @@ class OperatorChanges:
             await persist(self._roster_sync.refresh)
         self._follow_meters(meters_in(self._feeder_id, meters))
         self._revise(machine, prices)
-
-    def note_gathering(self, machine: RoundMachine) -> None:
-        """Have branches' export parted again once farms are back. At first, none of them had a link."""
-        if machine.has_gathered and not self._has_gathered:
-            self._has_gathered = True
-            if machine.outlook and machine.outlook.farms_with_parts():
-                self._basis, self.are_unread = None, True
 
     async def take_orders(self, machine: RoundMachine) -> None:
         """Give the machine the overrides."""

@@ -70,6 +70,8 @@ class RoundDriver:
         """Act on all that the operator has changed. Anything that happens afterwards sets `wakeup`."""
         while self._changes.are_unread:
             await self._changes.take(machine)
+        if machine.review_export(self._now()):
+            self._flush(machine)
         self.wakeup.clear()
 
     async def _take_news_until(self, counting: asyncio.Task[T], machine: RoundMachine) -> T:
@@ -84,7 +86,7 @@ class RoundDriver:
                 round = machine.round
                 await self._take_news(machine)
                 if not counting.done() and machine.round == round:
-                    await self.wakeup.wait()
+                    await self._rest(machine.holders.due_s)
             return counting.result()
         finally:
             counting.cancel()
@@ -104,9 +106,8 @@ class RoundDriver:
                 await asyncio.sleep(EARLY_LOOK_S)
                 continue
             entry = machine.advance(self._now())
-            self._changes.note_gathering(machine)
             if entry is None:
-                await self._rest(machine.wake_s)
+                await self._rest(min(machine.wake_s, machine.holders.due_s))
                 continue
             if self._fault_hook:
                 await self._fault_hook(self._feeder_id, entry, False)

@@ -112,13 +112,14 @@ class InverterWatch:
     @property
     def curtails(self) -> bool:
         """What the farm declares in a round."""
-        return self.took_limit and self._is_believed
+        return self.took_limit and self.is_believed
 
     @property
     def is_asleep(self) -> bool:
         """Whether it takes no limit, but has not failed one while it had sun. It may wake with any limit."""
-        return not (self.took_limit or self._is_unlimited_in_sun) and self._is_believed
+        return not (self.took_limit or self._is_unlimited_in_sun) and self.is_believed
 
     @property
-    def _is_believed(self) -> bool:
+    def is_believed(self) -> bool:
+        """Whether it has obeyed every limit of the last day."""
         return self._sampled_s - self._ignored_s >= DISBELIEVED_S

@@ -25,6 +25,7 @@ from lowmere.core.protocol.messages import (
     SignedOutcome,
     SignedReplicaList,
     SiteConfig,
+    SiteConfigAck,
     Unmask,
 )
 from lowmere.core.protocol.outcome import Outcome
@@ -109,7 +110,8 @@ class FarmMachine:
                 case NewRoundInputs():
                     validate_outlook(message.outlook)
                     self.trust.take_revision(message.outlook, max(message.round, self.limits.open_round))
-                    return Reaction()
+                    is_asked = message.parts and message.outlook.farms_with_parts()
+                    return Reaction(reply=SiteConfigAck(0, message.parts) if is_asked else None)
                 case SiteConfig():
                     reaction = self.trust.take_listing(moment, message)
                     self.battery.history.assume_no_less_than_for(self.trust.sized_site)

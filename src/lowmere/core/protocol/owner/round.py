@@ -14,9 +14,10 @@ entries. Farms are sent the outcome once a majority has signed it. phases.py has
 import math
 from collections.abc import Callable, Iterable
 
+from lowmere.alarms import Alarm
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.core.limits.branch_parts import for_farms
+from lowmere.core.limits.branch_parts import Links, for_farms, unheld_alarms
 from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.protocol.codec import NUMBERS
 from lowmere.core.protocol.messages import (
@@ -35,6 +36,7 @@ from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.attempts import Attempts, CheckEnded
 from lowmere.core.protocol.owner.gathering import Gathering
 from lowmere.core.protocol.owner.outbox import Outbox, Send, Timer
+from lowmere.core.protocol.owner.part_holders import PartHolders
 from lowmere.core.protocol.owner.participants import Participants
 from lowmere.core.protocol.owner.phases import (
     TRANSITIONS,
@@ -94,6 +96,8 @@ class RoundMachine:
         self._last: RoundLog | None = None
         self._coming: tuple[int, RoundInputs, RoundConfig] | None = None  # due, but not yet opened
         self._revised: tuple[Feeder, RoundInputs] | None = None  # since the last round began
+        self._stated: tuple[Feeder, RoundInputs] | None = None  # the newest, before `for_farms`
+        self.holders = PartHolders()
         self._outbox, self._timer = Outbox(), Timer()
         self._send = self._outbox.send
         self._news: list[RoundNews] = []
@@ -138,10 +142,12 @@ class RoundMachine:
     def begin(self, round: int, outlook: RoundInputs, config: RoundConfig) -> None:
         """Note that the clock has reached `round`. An earlier round still running gets no version."""
         if round > self.round:
-            outlook = for_farms(
-                outlook, config.feeder, self._publisher.trusted_state, self.participants.present
-            )
-            self._coming, self._revised = (round, outlook, config), None
+            # No revision raises the parts that a round opens with, so those are as if all farms answered.
+            self._stated, state = (config.feeder, outlook), self._publisher.trusted_state
+            opened = for_farms(outlook, config.feeder, state, Links(config.site_ids))
+            self._coming, self._revised = (round, opened, config), None
+            if opened.farms_with_parts():
+                self._revised = config.feeder, for_farms(outlook, config.feeder, state, self._links())
 
     def counted(self, now: float, head: Head) -> None:
         """Take the head that this owner loaded, now with its votes. Call it before the first `advance`."""
@@ -162,13 +168,42 @@ class RoundMachine:
 
         The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
         """
+        self._stated = feeder, outlook
+        self._put_in_force(feeder, for_farms(outlook, feeder, self._publisher.trusted_state, self._links()))
+
+    def review_export(self, now: float) -> bool:
+        """Part the caps on export again, if who holds them has changed. Call it by `holders.due_s`."""
+        if is_due := self.holders.review(now):
+            self._part_export()
+        return is_due
+
+    def _part_export(self) -> None:
+        """Limits on charging stay, since a farm gets no signal under one that no round has told it of."""
+        if not (self._stated and (was := self.outlook)):
+            return
+        feeder, stated = self._stated
+        if stated.site_limits or (feeder.branches and feeder.export_cap_kw is not None):
+            outlook = for_farms(stated, feeder, self._publisher.trusted_state, self._links())
+            self._put_in_force(feeder, outlook.with_charging_of(was))
+
+    def _links(self) -> Links:
+        answering = self.holders.answering(self.participants.present)
+        return Links(answering, self.holders.unable, self._opened_outlook())
+
+    def _put_in_force(self, feeder: Feeder, outlook: RoundInputs) -> None:
         was = self._revised[1] if self._revised else self._opened_outlook()
-        outlook = for_farms(outlook, feeder, self._publisher.trusted_state, self.participants.present)
         self._revised = feeder, outlook
-        self._news.append(CapsInForce(feeder, outlook, self._opened_outlook()))
+        self._report_caps(feeder, outlook)
         if outlook != was:
             connected = [*self.participants.present, *self.participants.newcomers]
             self._send_outlook(connected, outlook)
+
+    def _report_caps(self, feeder: Feeder, outlook: RoundInputs) -> None:
+        alarms = tuple[Alarm, ...]()
+        if self._stated:  # Farms that are still finding a new owner are no cause for alarm.
+            links = self._links() if self.has_gathered else Links(self.config.site_ids, self.holders.unable)
+            alarms = unheld_alarms(self._stated[1], outlook, feeder, self._publisher.trusted_state, links)
+        self._news.append(CapsInForce(feeder, outlook, self._opened_outlook(), alarms))
 
     @property
     def outlook(self) -> RoundInputs | None:
@@ -228,6 +263,7 @@ class RoundMachine:
             return
         self.participants.joined(now, card, keeper_nonce)
         self._gathering.joined(now, card.site_id)
+        self.holders.note_change()
         # The newest caps go first, since the line may be cut after any message.
         if (outlook := self.outlook) and self._publisher.announced:
             self._send_outlook([card.site_id], outlook)
@@ -293,7 +329,10 @@ class RoundMachine:
         """The next entry to store; or None, to be called again by `wake_s` or after any input."""
         self._timer.wake_s = math.inf
         paced_until_s = log.opened.deadline_s if (log := self._log) and self.are_redials_paced else None
+        had_gathered = self.has_gathered
         gathered = self._gathering.has_ended(now, self.config.settings.timings, paced_until_s)
+        if self.has_gathered != had_gathered:
+            self.holders.note_change()
         if self.phase is Phase.IDLE:
             return self._open(now)
         assert log
@@ -352,6 +391,8 @@ class RoundMachine:
                 if self._coming and self._coming[0] == entry.round:
                     self._coming = None
                 self.participants.give_up_on(self.participants.awaited() - self.config.site_ids)
+                if self._revised and (parted := self._revised[1].farms_with_parts() & everyone.keys()):
+                    self._send_outlook(sorted(parted), self._revised[1])  # It may be lower than the `Open`.
                 self._send(list(everyone), self._announcement(now, log))
                 self._send_revision(list(everyone))
                 for newcomer in list(self.participants.newcomers.values()):
@@ -365,6 +406,7 @@ class RoundMachine:
                 self._publisher.adopt(entry.head)
                 self._send_fallback_order(list(everyone))
                 self._report_check()
+                self._part_export()  # The round has shown who curtails, and what solar is needed.
                 self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
         self._attempts.stored(now, log, entry)
 
@@ -384,8 +426,7 @@ class RoundMachine:
     def _apply(self, entry: Entry) -> RoundLog:
         if isinstance(entry, Opened):
             self._last, self._log = self._log, RoundLog(entry)
-            feeder, outlook = self._revised or (self.config.feeder, entry.outlook)
-            self._news.append(CapsInForce(feeder, outlook, entry.outlook))
+            self._report_caps(*self._revised or (self.config.feeder, entry.outlook))
             return self._log
         assert self._log and self._log.opened.round == entry.round
         if not isinstance(entry, Decided):
@@ -419,7 +460,10 @@ class RoundMachine:
     def _send_outlook(self, site_ids: list[str], outlook: RoundInputs) -> None:
         """While a restore or a review holds all rounds, the first round is one that no message can name."""
         begun = self.round if self.round < NUMBERS else self.decided_round
-        self._send(site_ids, NewRoundInputs(outlook, begun))
+        parted = outlook.farms_with_parts().intersection(site_ids)
+        self._send(
+            site_ids, NewRoundInputs(outlook, begun, self.holders.ask(sorted(parted)) if parted else 0)
+        )
 
     def _send_fallback_order(self, site_ids: list[str]) -> None:
         """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback."""
