@@ -7,7 +7,7 @@ import sys
 import time
 
 from tests.schedules.sweep import describe
-from tests.schedules.whole.harsh import drawn_harsh, with_timed_caps
+from tests.schedules.whole.harsh import drawn_harsh, drawn_tree, with_timed_caps
 from tests.schedules.whole.scenario import Scenario, drawn
 from tests.schedules.whole.truth import check_the_proof
 from tests.schedules.whole.world import World
@@ -40,10 +40,12 @@ def main() -> int:
     parser.add_argument("--short", action="store_true", help="as many faults, within 200 s")
     parser.add_argument("--harsh", action="store_true", help="overloads, poor devices and every cap")
     parser.add_argument("--timed", action="store_true", help="add timed caps on export and on single sites")
+    parser.add_argument("--trees", action="store_true", help="random trees, under timed steps both ways")
     parser.add_argument("--kind", default="", help="of feeder, for every seed: such as `tree`")
     options = parser.parse_args()
     draw = drawn_harsh if options.harsh else drawn
-    scenarios = [draw(options.first + n, options.short, options.kind) for n in range(options.count)]
+    seeds = range(options.first, options.first + options.count)
+    scenarios = [drawn_tree(n) if options.trees else draw(n, options.short, options.kind) for n in seeds]
     scenarios = list(map(with_timed_caps, scenarios)) if options.timed else scenarios
     if options.trace:
         world = played(scenarios[0])

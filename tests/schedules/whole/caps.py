@@ -44,6 +44,7 @@ class CapRules:
     def __init__(self, feeder: Feeder, late_s: float) -> None:
         self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
         self.cases = Counter[tuple[str, str]]()  # by rule and cap
+        self.needs_solar = False  # as `status` last said
         self._feeder, self._step_s = feeder, int(STEP_S + 4 * late_s)
         self._clear_kw = CLEAR * feeder.cap_kw
         self._floors_kw = dict(zip(feeder.installed_sites, floors_kw(feeder), strict=True))
@@ -63,15 +64,20 @@ class CapRules:
         farms: Mapping[str, events.Flow],
         caps_kw: Mapping[str, float],
         signalled: Set[str],
+        stopped: Set[str] = frozenset(),
     ) -> None:
-        """`signalled` has the farms that hold a fresh signal."""
+        """`signalled` has the farms that hold a fresh signal, and `stopped` those that don't run."""
         is_steered = signalled >= farms.keys() and all(each.is_sound for each in farms.values())
         for name, cap_kw in caps_kw.items():
             sites = plant.sites_under(self._feeder, name)
             is_export = name.startswith("export")
             is_summed = name.partition("branch ")[2] in ("", *self._feeder.tree.summed)
             flows = [farms[site.site_id] for site in sites]
-            if is_export:
+            if is_export:  # L4: nothing can lower a stopped farm's limit, or solar that an import cap needs.
+                flows = [
+                    f._replace(dark_kw=f.load_kw) if self.needs_solar or site.site_id in stopped else f
+                    for site, f in zip(sites, flows, strict=True)
+                ]
                 kw = -np.array([(f.load_kw + f.battery_kw, min(f.dark_kw, 0.0), f.dark_kw) for f in flows])
             else:
                 kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])
@@ -138,6 +144,7 @@ class CapRules:
         return found
 
     def looked(self, now_s: float, look: events.Looked) -> None:
+        self.needs_solar = look.needs_solar
         shown = {events.name_of(cap): cap for cap in look.caps}
         for name in self._seconds if look.asked_s > SHOWN_S else ():
             if not (cap := shown.get(name)) or cap["verdict"] == "not_measured":

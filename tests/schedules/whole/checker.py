@@ -24,7 +24,7 @@ from tests.schedules.checker import Farm, Round
 from tests.schedules.live_checker import LiveChecker
 from tests.schedules.whole import events, plant
 from tests.schedules.whole.caps import CapRules
-from tests.schedules.whole.scenario import Scenario
+from tests.schedules.whole.scenario import Scenario, Step
 from tests.schedules.whole.site_limits import SiteLimitRules
 
 GRANT_S = 30.0  # from a signal's issue until every command that rests on it has run out
@@ -49,6 +49,12 @@ class WholeChecker(LiveChecker):
         self._usual_caps_kw |= {f"branch {each.branch_id}": each.cap_kw for each in feeder.branches}
         self._usual_caps_kw |= {f"export branch {b.branch_id}": b.export_cap_kw for b in feeder.branches}
         self._other_caps = defaultdict[str, list[tuple[float, float]]](list)  # as `_caps`, by name
+        self._steps: list[tuple[float, Step]] = []  # each with the time from which it must hold
+        for step in (each.detail for each in scenario.faults if each.kind == "step"):
+            if step.name.startswith("export branch") and self._usual_caps_kw[step.name] is None:
+                sites = plant.sites_under(feeder, step.name)
+                self._usual_caps_kw[step.name] = sum(site.export_kw for site in sites)
+        self._commanded_s: defaultdict[str, float] = defaultdict(float)
         self.site_limits = SiteLimitRules(scenario.late_s)
         self._asked_cap_kw = self._checked_cap_kw = feeder.cap_kw  # the lowest, and at the last round's sum
         self._sampled_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # with a fresh signal
@@ -59,7 +65,7 @@ class WholeChecker(LiveChecker):
         self._listed: list[tuple[float, Feeder]] = []  # each roster, and when it was stored
         self._asked_s: dict[Entry, float] = {}  # when keepers were asked for each live sum
         self._may_be_held = any(
-            each.kind in ("wrong_clock", "revoke", "cap", "branch_cap") for each in scenario.faults
+            each.kind in ("wrong_clock", "revoke", "cap", "branch_cap", "step") for each in scenario.faults
         )
         self._commissioning: set[str] = set()
         self._orders: dict[str, float] = {}  # those that must be in force, and when they were confirmed
@@ -168,6 +174,8 @@ class WholeChecker(LiveChecker):
     def _confirmed(self, change: str, value: float | str) -> None:
         if change == "cap":
             self._caps.append((self.now_s, value))
+        elif change == "step":
+            self._steps.append((max(value.start_s, self.now_s + CUT_S), value))
         elif change in self._usual_caps_kw:
             self._other_caps[change].append((self.now_s, value))
         elif " limit " in change:
@@ -224,7 +232,7 @@ class WholeChecker(LiveChecker):
             self._expect(
                 Invariant.AWARDS_FIT, fits, "version {}: the true week is over the cap", evidence.version
             )
-        is_deeply_cut = self._scenario.kind in (*plant.HARSH_KINDS, plant.TREE) and self._may_be_held
+        is_deeply_cut = plant.is_harsh(self._scenario.kind) and self._may_be_held
         if len(evidence.checked) == len(self._sites) and not is_deeply_cut:  # Then the true week fits.
             is_over = (
                 "over the cap" in evidence.verdict.reason or unpack(evidence.limit.required_discharge).any()
@@ -270,7 +278,7 @@ class WholeChecker(LiveChecker):
 
     def _sampled(self, sample: history.Sampled) -> None:
         site_id, battery_kw = sample.site_id, sample.battery_kw
-        self._samples[site_id] = sample
+        self._samples[site_id], self._commanded_s[site_id] = sample, self.now_s
         self._sampled_s[site_id] = self.now_s if sample.signal else -math.inf
         if sample.signal:
             self._used(site_id, sample.signal)
@@ -297,9 +305,14 @@ class WholeChecker(LiveChecker):
                 example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
                 figures = site_id, flow.commanded_kw, most_kw
                 self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
-        self.site_limits.flowed(self.now_s, farms)
+        stopped = {each for each in farms if self._commanded_s[each] < self.now_s - SAMPLE_S}
+        on_sites = (step for step in self._steps_in_force() if " limit " in step.name)
+        self.site_limits.stepped(
+            self.now_s, {(*s.name.split(" limit "), s.cap_kw) for s in on_sites}, stopped
+        )
+        self.site_limits.flowed(self.now_s, farms, self.caps.needs_solar)
         signalled = {each for each in farms if self._sampled_s[each] > self.now_s - SAMPLE_S}
-        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled)
+        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled, stopped)
         for name, kw, most_kw in self.caps.interval_ended() if second == INTERVAL_S - 1 else ():
             self._expect(Invariant.NO_BREACH, kw <= most_kw, "{}: {:.0f} kW of {:.0f}", name, kw, most_kw)
 
@@ -307,7 +320,14 @@ class WholeChecker(LiveChecker):
         for name, usual_kw in self._usual_caps_kw.items():
             cuts = self._caps if name == "import" else self._other_caps[name]
             if usual_kw is not None:
-                yield name, min([usual_kw, *(kw for at_s, kw in cuts if at_s <= self.now_s - CUT_S)])
+                steps_kw = (step.cap_kw for step in self._steps_in_force() if step.name == name)
+                yield (
+                    name,
+                    min([usual_kw, *steps_kw, *(kw for at_s, kw in cuts if at_s <= self.now_s - CUT_S)]),
+                )
+
+    def _steps_in_force(self) -> Iterator[Step]:
+        return (step for from_s, step in self._steps if from_s <= self.now_s < step.end_s)
 
     def _allowed_kw(self, site: Site, interval: int) -> float:
         """The most that its draw may be with no grant: its highest usual load, and the fallback allowance."""

@@ -83,6 +83,7 @@ class Looked(NamedTuple):
     caps: list[dict]
     absent_farms: int
     overloads: list[str]  # the texts of its `over_cap` alarms
+    needs_solar: bool = False  # whether an alarm says that caps on export yield to one on import
 
     def cap_kw(self, name: str) -> float:
         return next(cap["cap_kw"] for cap in self.caps if name_of(cap) == name)

@@ -13,7 +13,7 @@ from tests.schedules import workload
 from tests.schedules.whole import plant, store
 from tests.schedules.whole.events import Mended, Struck
 from tests.schedules.whole.machines import Machine
-from tests.schedules.whole.scenario import REPLICAS, Fault
+from tests.schedules.whole.scenario import REPLICAS, Fault, Step
 
 if TYPE_CHECKING:
     from tests.schedules.whole.world import World
@@ -122,6 +122,11 @@ class Faults:
         yield
         machine.clock_error_s -= error_s
 
+    async def wrong_gain(self, machine: Machine, gain: float) -> Spell:
+        self._world.meter_gains[machine.name] = gain
+        yield
+        del self._world.meter_gains[machine.name]
+
     async def stall_battery(self, machine: Machine, _: str) -> Spell:
         self._world.yards[machine.name].is_stalled = True
         yield
@@ -186,6 +191,10 @@ class Faults:
             yard.sky = 1.0
 
     # The operator's.
+
+    async def step(self, step: Step) -> Spell:
+        await self._world.operator.add_step(step)
+        yield
 
     async def branch_cap(self, part: float) -> Spell:
         (branch,) = self._world.feeder.summed_branches

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import ssl
 from collections.abc import Callable, Iterable, Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 from functools import partial
 from operator import ne
 from typing import Any, NamedTuple
@@ -23,6 +23,7 @@ from lowmere.replica.api.caller import SINCE
 from tests.schedules import workload
 from tests.schedules.whole import plant
 from tests.schedules.whole.events import Answered, Asked, AuditListed, CapsListed, Confirmed, Looked
+from tests.schedules.whole.scenario import Step
 
 API = "/api/v1"
 FEEDER = f"{API}/feeders/{workload.FEEDER_ID}"
@@ -72,6 +73,13 @@ class Operator:
     async def add_site_limit(self, site_id: str, direction: str, cap_kw: float) -> None:
         body = _on(cap_kw, direction) | {"site_id": site_id}
         await self.change(f"{direction} limit {site_id}", cap_kw, f"{FEEDER}/caps?insist=true", body)
+
+    async def add_step(self, step: Step) -> None:
+        body = _on(step.cap_kw, "export" if step.name.startswith("export") else "import")
+        body |= {"branch_id": step.name.partition("branch ")[2], "site_id": step.name.partition("limit ")[2]}
+        for key, at_s in ("start", step.start_s), ("end", step.end_s):
+            body[key] = datetime.fromtimestamp(plant.START_S + at_s, UTC).isoformat()
+        await self.change("step", step, f"{FEEDER}/caps?insist=true", body)
 
     async def cancel_caps(self) -> None:
         async with self._one_at_a_time:
@@ -137,9 +145,11 @@ class Operator:
             now = next(((each["live"] or {}).get("now") for each in status["feeders"]), None) or {}
             texts = [each["text"] for each in status["alarms"] if each["kind"] == "over_cap"]
             overloads = [text.partition(": ")[2] for text in texts]  # after the feeder's name
-            self._record(Looked(asked_s, now.get("caps", []), now.get("absent_farms", 0), overloads))
+            needs_solar = any(each["kind"].endswith("_needs_solar") for each in status["alarms"])
+            caps, absent_farms = now.get("caps", []), now.get("absent_farms", 0)
+            self._record(Looked(asked_s, caps, absent_farms, overloads, needs_solar))
 
-    async def change(self, change: str, value: float | str, path: str, body: object) -> Any:
+    async def change(self, change: str, value: float | str | Step, path: str, body: object) -> Any:
         async with self._one_at_a_time:
             self._record(Asked(change, value))
             answer = await self.call("POST", path, body)

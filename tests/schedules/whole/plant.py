@@ -15,11 +15,12 @@ from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.grid.site import DAY, Battery, Branch, Feeder, Site, stored_after
 from lowmere.core.grid.time import INTERVAL_S
 from tests.schedules import workload
+from tests.schedules.whole.trees import PUMPS_IMPORT_KW, RANDOM_TREE, SUNNY_EXPORT_KW, random_tree
 
 FIRST = workload.FIRST + DAY // 2  # the first whole interval of a run, at noon
 LEAD_S = 120  # from the start of a run until that interval
 START_S = FIRST * INTERVAL_S - LEAD_S
-SUN_KW, SUNNY_EXPORT_KW = 70.0, 80.0  # Farms with this connection have that sun every day.
+SUN_KW = 70.0  # Farms with an export connection of SUNNY_EXPORT_KW have this sun every day.
 KINDS = "no meter", "two meters", "one meter", "branches", "export cap"
 HARSH_KINDS = "unlike farms", "metered export", "every cap"
 TREE = "tree"  # It is as harsh, and a seed has it only if asked.
@@ -78,6 +79,8 @@ def feeder_of(kind: str) -> Feeder:
     """A feeder whose batteries, or panels, could pass each of its caps by far."""
     if kind in HARSH_KINDS:
         return _harsh_feeder(kind)
+    if kind.startswith(RANDOM_TREE):
+        return random_tree(kind)
     if kind == TREE:
         return _tree_feeder()
     count, model = 20 if kind == "branches" else 10, replace(workload.FEEDER.sites[0], backup_kwh=10.0)
@@ -105,7 +108,14 @@ def feeder_of(kind: str) -> Feeder:
     return feeder
 
 
+def is_harsh(kind: str) -> bool:
+    """Whether its caps are cut deeply, and all that `status` says is held to the power that flows."""
+    return kind in (*HARSH_KINDS, TREE) or kind.startswith(RANDOM_TREE)
+
+
 def meters_of(kind: str) -> tuple[str, ...]:
+    if kind.startswith(RANDOM_TREE):
+        return ("main", "second")[: random_tree(kind).metered * random_tree(kind).meters]
     count = 2 if kind in ("two meters", "metered export", "every cap") else kind == "one meter"
     return ("main", "second")[:count]
 
@@ -114,7 +124,7 @@ def usual_kw(site: Site, interval: int) -> tuple[float, float]:
     """A farm's demand and solar in any interval, unless its load has risen."""
     number, is_day = int(site.site_id[-2:]), abs(interval % DAY - DAY // 2) < 16
     ripple = 1 + 0.02 * math.sin(interval + number)
-    demand_kw = (16 + number % 10) * ripple
+    demand_kw = (16 + number % 10) * ripple * (4 if site.import_kw == PUMPS_IMPORT_KW else 1)
     if number >= FIRST_UNLIKE:
         demand_kw *= 6 if site.import_kw == LARGE_KW else SIZES[number % 10]
         night, hour = divmod(number - FIRST_UNLIKE, 4)

@@ -3,7 +3,7 @@
 import random
 from typing import NamedTuple
 
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S
 from tests.schedules.whole import plant
 
 REPLICAS = "a", "b", "c"
@@ -37,11 +37,28 @@ FEEDER_FAULTS = {
 }
 
 
+class Step(NamedTuple):
+    """A timed cap, between two 5-minute steps of the run's first whole quarter-hour."""
+
+    name: str  # as in the proof; or `import limit FARM` or `export limit FARM`
+    first: int
+    end: int
+    cap_kw: float
+
+    @property
+    def start_s(self) -> float:
+        return plant.LEAD_S + CAP_STEP_S * self.first
+
+    @property
+    def end_s(self) -> float:
+        return plant.LEAD_S + CAP_STEP_S * self.end
+
+
 class Fault(NamedTuple):
     at_s: float
     kind: str
     target: str = ""  # the start of machines' names; or "owner", "bystander" or "replicas"
-    detail: str | float = ""
+    detail: str | float | Step = ""
     spell_s: float = 1.0  # If infinite, it is never mended, and all must become well in spite of it.
     after: str = ""  # If given, it waits from `at_s` until the owner stores an entry of this kind.
 

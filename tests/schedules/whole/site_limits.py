@@ -1,7 +1,7 @@
 """Holds each farm that must have heard its own timed limit to that limit."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 
 from tests.schedules.checker import Breach
 from tests.schedules.whole.plant import Flow
@@ -18,6 +18,7 @@ class SiteLimitRules:
         self._most_s = OVER_S + 2 * late_s
         self._confirmed_s: dict[Limit, float] = {}
         self._kept_s: dict[Limit, float] = {}  # when each that has been heard was last kept
+        self._timed: set[Limit] = set()
 
     def confirmed(self, now_s: float, direction: str, site_id: str, cap_kw: float) -> None:
         self._confirmed_s.setdefault((direction, site_id, cap_kw), now_s)
@@ -32,6 +33,14 @@ class SiteLimitRules:
             if limit[1] == site_id and at_s < known_s:
                 self._kept_s.setdefault(limit, now_s)
 
+    def stepped(self, now_s: float, limits: Set[Limit], stopped: Set[str]) -> None:
+        """These timed limits are in force. A farm whose program has stopped may not have heard of its own."""
+        limits = {each for each in limits if each[1] not in stopped}
+        for limit in self._timed - limits:
+            del self._kept_s[limit]
+        self._kept_s |= dict.fromkeys(limits - self._timed, now_s)
+        self._timed = limits
+
     def lost_by(self, site_ids: Collection[str]) -> None:
         """Their disks are lost or old, which is limit L7."""
         self._confirmed_s = {
@@ -39,16 +48,19 @@ class SiteLimitRules:
         }
         self._kept_s = {each: at_s for each, at_s in self._kept_s.items() if each[1] not in site_ids}
 
-    def flowed(self, now_s: float, farms: Mapping[str, Flow]) -> None:
-        """No battery charges beyond a limit on import, and no sun that can be cut passes one on export."""
+    def flowed(self, now_s: float, farms: Mapping[str, Flow], needs_solar: bool) -> None:
+        """Neither charging nor curtailment passes a limit on import, and no sun passes one on export.
+
+        That is unless it can't be cut, or an alarm says that an import cap `needs_solar`.
+        """
         for limit, kept_s in self._kept_s.items():
             direction, site_id, cap_kw = limit
             flow = farms[site_id]
             draw_kw = flow.load_kw + flow.battery_kw
             if direction == "import":
-                over_kw = draw_kw - max(cap_kw, flow.load_kw)
+                over_kw = draw_kw - max(cap_kw, flow.idle_kw)
             else:
-                over_kw = -draw_kw - max(cap_kw, -flow.dark_kw)
+                over_kw = 0.0 if needs_solar else -draw_kw - max(cap_kw, -flow.dark_kw)
             self.cases[direction] += 1
             if over_kw <= SLACK_KW or not flow.is_sound:
                 self._kept_s[limit] = now_s

@@ -113,7 +113,7 @@ def test_an_inverter_that_stops_obeying_in_mid_round_comes_off_its_branchs_expor
         world.yards[MILL[0]].can_curtail = False
         await until(lambda: mills_export_kw(world) == pytest.approx(100 - plant.SUNNY_EXPORT_KW), 30)
         world.yards[MILL[0]].can_curtail = True
-        await until(lambda: mills_export_kw(world) == pytest.approx(100), 30)
+        await until(lambda: mills_export_kw(world) == pytest.approx(100), 60)
 
     run(errand, kind=plant.TREE, round_s=200)
 

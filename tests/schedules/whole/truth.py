@@ -34,13 +34,19 @@ async def check_the_proof(world: World) -> None:
     proof = await world.operator.call("GET", f"{FEEDER}/proof?month={time_at(plant.FIRST):%Y-%m}")
     rows = csv.DictReader(proof["table"].splitlines())
     rows = [row for row in rows if datetime.fromisoformat(row["start"]) == time_at(plant.FIRST)]
-    assert len(rows) == len(world.checker.caps.highest), rows
+    unsummed = (each for each in world.feeder.branches if each.branch_id not in world.feeder.tree.summed)
+    only_timed = {f"export branch {each.branch_id}" for each in unsummed if each.export_cap_kw is None}
+    names = [row["constraint"] for row in rows if row["constraint"] not in only_timed]
+    assert sorted(names) == sorted(world.checker.caps.highest.keys() - only_timed), rows
     for row in rows:
         if row["constraint"].partition("branch ")[2] not in ("", *world.feeder.tree.summed):
             assert (row["over_cap"], row["draw_kw"]) == ("unknown", ""), row
             continue
         true_kw = flows_kw(world, row["constraint"], plant.LEAD_S, end_s).sum(1).mean()
         assert float(row["least_kw"]) <= true_kw <= float(row["most_kw"]), (true_kw, row)
+        seconds = world.checker.caps.between(row["constraint"], plant.LEAD_S, end_s)
+        cap_kw = np.mean([each.cap_kw for each in seconds])
+        assert row["over_cap"] != "no" or true_kw <= cap_kw, (true_kw, cap_kw, row)
 
 
 async def checked_verdicts(world: World) -> dict[str, str]:

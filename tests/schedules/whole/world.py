@@ -66,6 +66,7 @@ class World:
         self.faults = Faults(self)
         self.owner = REPLICAS[0]  # the replica that last took the feeder
         self.other_load_kw = 0.0  # that is no member's, so only the feeder's meters see it
+        self.meter_gains: dict[str, float] = {}  # by machine, for the feeder's meters that read wrongly
         self.farms: dict[str, FarmApp] = {}  # each one's latest program
         self.is_emptied: defaultdict[str, bool] = defaultdict(bool)  # by machine: its disk, readings and all
         self.yards = {
@@ -200,7 +201,7 @@ class World:
             self.boot(machine)
         for work in self._flow(), self.operator.load_tariff(), self.operator.keep_looking():
             self.loop.create_task(work).add_done_callback(self._task_ended)
-        if self.scenario.kind in (*plant.HARSH_KINDS, plant.TREE):
+        if plant.is_harsh(self.scenario.kind):
             self.loop.create_task(self.operator.watch_status()).add_done_callback(self._task_ended)
         self.loop.call_later(OLD_DISK_S, self._copy_disks)
         await asyncio.gather(*map(self.faults.play, self.scenario.faults))
@@ -304,8 +305,9 @@ class _FeederMeter:
         self._world = world
 
     async def read(self) -> FeederSample:
-        self._world.record(history.MeterRead(PROCESS.get().machine.name))
-        return FeederSample(WallClock().uptime_s(), self._world.draw_kw)
+        self._world.record(history.MeterRead(name := PROCESS.get().machine.name))
+        gain = self._world.meter_gains.get(name, 1.0)
+        return FeederSample(WallClock().uptime_s(), gain * self._world.draw_kw)
 
     async def close(self) -> None:
         pass
