@@ -6,7 +6,10 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import Branch, Feeder
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import CheckState
 from tests.deployment.coop import ROOMY
 from tests.page.simulated import as_if_farms_answered, simulated_replica
 
@@ -106,6 +109,64 @@ def test_a_sum_that_is_below_zero_only_by_its_noise_is_not_called_export(page, t
         expect_verdict(page, "good", "At about 0% of the cap")
         replica.do(replica.draw(10, feeder=-50.0))
         expect_verdict(page, "good", "Exporting 5% of the cap")
+
+
+def with_a_pole(monkeypatch, usual_kw: float, highest_kw: float) -> Feeder:
+    """Three of its farms are on a branch of 270 kW, and all have declared these peaks."""
+    feeder = branched("feeder")
+    sites = [replace(site, branch_id="pole" * (n < 3)) for n, site in enumerate(feeder.sites)]
+    ids = [site.site_id for site in sites]
+    peaks = dict.fromkeys(ids, pack([usual_kw] * DAY_PARTS))
+    state = CheckState(peaks=peaks, highest_kw=dict.fromkeys(ids, highest_kw))
+    monkeypatch.setattr("lowmere.replica.monitoring.unmeasured.load_state", lambda _: state)
+    return replace(feeder, sites=tuple(sites), branches=(Branch("pole", 270.0),))
+
+
+def test_a_branch_that_nothing_measures_is_green_only_while_its_farms_peaks_fit(page, tmp_path, monkeypatch):
+    with simulated_replica(tmp_path, with_a_pole(monkeypatch, 20.0, 40.0)) as replica:
+        replica.edit = as_if_farms_answered
+        replica.do(replica.draw(960, feeder=20.0))
+        replica.open(page)
+        expect_verdict(page, "good", "At 2% of the cap")
+        pole = page.locator("#limits li", has_text="pole")
+
+        def cap_at(kw: float) -> list[str]:
+            replica.change(page, "feeders/feeder/caps?insist=true", {"cap_kw": kw, "branch_id": "pole"})
+            health = replica.change(page, "status", method="GET")
+            return [each["kind"] for each in health["alarms"] + health["notices"] if "pole" in each["text"]]
+
+        assert cap_at(100) == ["peaks_over_cap"]
+        expect_verdict(page, "unknown", "At 2% of the cap; peaks may not fit the cap of branch pole")
+        expect(pole).to_contain_text("declared peaks don't fit")
+        assert cap_at(30) == ["over_cap"]
+        expect_verdict(page, "bad", "Usual load is over the cap of branch pole")
+        expect(page.locator("#troubles p")).to_have_text("1 of 2 limits is in trouble.")
+        expect(page.locator("#safety")).to_contain_text("That does not cover branch pole")
+
+
+def test_only_a_flow_that_reads_near_its_cap_is_said_to_be_maybe_over_it(page, tmp_path):
+    feeder = replace(branched("feeder"), export_cap_kw=60.0, branches=(Branch("hill", 250.0),))
+    with simulated_replica(tmp_path, feeder) as replica:
+        replica.edit = as_if_farms_answered
+        replica.do(replica.draw(960, feeder=0.5))
+        replica.open(page)
+        expect_verdict(page, "unknown", "At 0% of the cap; not proved to be under the export cap")
+        assert "may be over" not in page.inner_text("main").lower()
+        hill = page.locator("#limits li", has_text="hill")
+        for kw, words in (20.0, "Reads under its cap, but may be over"), (30.0, "May be over its cap"):
+            replica.do(replica.draw(20, feeder=kw))
+            page.reload()
+            expect(hill).to_contain_text(words)
+
+
+@pytest.mark.parametrize("minor", [{"is_cap_unchecked": True}, {"refusals": 3}, {"silent": 9}], ids=str)
+def test_a_flow_that_reads_over_its_cap_takes_the_headline_from_a_minor_state(page, tmp_path, minor):
+    with simulated_replica(tmp_path, branched("feeder")) as replica:
+        replica.edit = lambda feeder: replace(as_if_farms_answered(feeder), **minor)
+        replica.do(replica.draw(960, feeder=10.0))
+        replica.do(replica.draw(20, feeder=45.0))
+        replica.open(page)
+        expect_verdict(page, "warn", "May be over the cap of branch hill")
 
 
 TIMES = [

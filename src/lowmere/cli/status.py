@@ -24,6 +24,7 @@ OptionalReplicaToml = Annotated[
     Path | None,
     typer.Argument(help="A replica's config, to ask without the API or a token.", dir_okay=False),
 ]
+NEAR_CAP = 0.5  # of a cap. A flow under this is in doubt only for what can't be seen, which is no news.
 
 
 def status(
@@ -266,9 +267,9 @@ def _verdict_in_words(cap: "ConstraintStatus", now: "DrawNow") -> str:
         figures += f", without {cap.unmeasured_s:.0f} s that nothing measured" * bool(cap.unmeasured_s)
         return f"{state} the cap in this quarter-hour's mean ({figures})"
     if cap.verdict == "may_be_over":
-        words = (
-            "MAY BE OVER the cap" if cap.over_cap_s or (cap.kw or 0) > cap.cap_kw else "may be over the cap"
-        )
+        kw = (cap.kw if cap.kw is not None or cap.name != "import" else now.draw_kw) or 0.0
+        words = "may be over the cap" if kw > NEAR_CAP * cap.cap_kw else "not proved to be under the cap"
+        words = "MAY BE OVER the cap" if cap.over_cap_s or (cap.kw or 0) > cap.cap_kw else words
         return f"{words} ({cap.doubt})" if cap.doubt else words
     unmeasured = "not known to be under the cap" if now.is_mean else "NOT MEASURED"
     return {"under": "", "over": "OVER the cap", "not_measured": unmeasured}[cap.verdict]
@@ -286,6 +287,7 @@ def _signal_in_words(now: "DrawNow") -> str:
 def _tree_lines(detail: "FeederDetail") -> Iterator[str]:
     now = detail.feeder.live.now if detail.feeder.live else None
     measured = {each.name: each for each in now.caps} if now else {}
+    doubted = {f"branch {each.branch_id}" for each in detail.feeder.doubted_branches}
     for limit in detail.limits:
         words = [f"{limit.cap_kw:g} kW"]
         if now and (own := measured.get(limit.name)):
@@ -293,6 +295,7 @@ def _tree_lines(detail: "FeederDetail") -> Iterator[str]:
             words = [flow + words[0], "which BINDS" * own.binds, _verdict_in_words(own, now)]
         elif not limit.is_summed:
             words.append("not measured, so each farm keeps to its part")
+            words.append("and their declared peaks DON'T FIT" * (limit.name in doubted))
         notes = [f"{limit.farms} farms"]
         notes += [f"{limit.limited_sites} with limits of their own"] * bool(limit.limited_sites)
         notes += (

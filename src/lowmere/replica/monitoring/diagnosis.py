@@ -18,6 +18,7 @@ from lowmere.replica.monitoring.health import (
 )
 from lowmere.replica.monitoring.openadr import openadr_alarms
 from lowmere.replica.monitoring.price_coverage import price_alarms
+from lowmere.replica.monitoring.unmeasured import doubt_alarms
 from lowmere.replica.owner.status_records.counts import NO_TIMER
 from lowmere.replica.owner.status_records.progress import FeederProgress
 from lowmere.replica.ownership.clock_guard import is_in_the_future, would_skip_rounds
@@ -230,6 +231,7 @@ def _troubles(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
     last, live = feeder.last, feeder.live
     found = [*(live.alarms + live.notices if live else ()), *(last.alarms + last.notices if last else ())]
     yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
+    yield from doubt_alarms(feeder.doubted_branches)
     if feeder.version and 0 < feeder.farms <= min(feeder.silent, feeder.in_fallback):
         yield Alarm(AlarmKind.NO_FARM_IN_TOUCH, "no farm is in touch, so none gets new limits or orders")
     for worker, reason in sorted(feeder.given_up_by.items()):

@@ -31,6 +31,7 @@ from lowmere.replica.monitoring.health import (
 from lowmere.replica.monitoring.last_decisions import LastDecision, LastDecisions, decision_age_s
 from lowmere.replica.monitoring.limit_tree import alarmed_branches, limits_now
 from lowmere.replica.monitoring.listings import Listings
+from lowmere.replica.monitoring.unmeasured import doubt_alarms, doubted_branches
 from lowmere.replica.owner.status_records.counts import ReportCounts
 from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.owner.status_records.progress import FeederProgress, MissingFarms
@@ -153,6 +154,7 @@ class FeederReader:
                     faulty_farms=faulty_farms.get(feeder_id, {}),
                     revoked=self._listings.revoked[feeder_id],
                     limits=sum(1 + (each.export_kw is not None) for each in limits),
+                    doubted_branches=doubted_branches(decision.unmeasured, caps, now_s) if decision else (),
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
@@ -172,12 +174,12 @@ class FeederReader:
             self._decisions.read_ahead(client, self._last_rounds(feeder_ids))
 
     def _last_rounds(self, feeder_ids: Iterable[str]) -> dict[str, tuple[int, int]]:
-        """Each feeder's last decided round; and if it has reserves to show, the revision of its roster."""
+        """Each feeder's last decided round; and if it has reserves or branches, its roster's revision."""
         tips, listings, none = self._records.tips.rows, self._listings.by_feeder, Tip()
         return {
             each: (
                 tips.get(each, none).decided_round,
-                listings[each].roster_revision * bool(listings[each].unseen),
+                listings[each].roster_revision * bool(listings[each].unseen or listings[each].limits[1:]),
             )
             for each in feeder_ids
         }
@@ -226,6 +228,7 @@ class FeederReader:
 
     def _with_alarmed_branches(self, feeder: FeederHealth) -> FeederHealth:
         alarms = [alarm for each in (feeder.live, feeder.last) if each for alarm in each.alarms]
+        alarms += doubt_alarms(feeder.doubted_branches)
         limits = self._listings.by_feeder[feeder.feeder_id].limits
         return replace(feeder, alarmed_branches=alarmed_branches(limits, alarms)) if alarms else feeder
 

@@ -64,6 +64,14 @@ class LastRound(Struct, frozen=True):
     awaits_copies: bool = False  # The signature that completes its majority waits for the outside copies.
 
 
+class DoubtedBranch(Struct, frozen=True):
+    """A branch that nothing measures, and whose farms' declared peaks don't fit under its cap on import."""
+
+    branch_id: str
+    cap_kw: float  # in force now
+    is_likely_over: bool  # Nor do their peaks on a mean day, at this time of day.
+
+
 class FeederHealth(Struct, frozen=True):
     """One feeder's state. `late`, `silent` and `in_fallback` are numbers of farms."""
 
@@ -98,6 +106,7 @@ class FeederHealth(Struct, frozen=True):
     faulty_farms: dict[str, tuple[str, ...]] = {}  # the first few that report faults now, and those faults
     limits: int = 0  # how many usual caps it and its branches have
     alarmed_branches: tuple[str, ...] = ()  # those that an alarm of its last round or its meters is about
+    doubted_branches: tuple[DoubtedBranch, ...] = ()
 
     @property
     def is_over_cap(self) -> bool:

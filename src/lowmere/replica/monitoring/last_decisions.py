@@ -23,6 +23,7 @@ from lowmere.replica.monitoring.health import (
 )
 from lowmere.replica.monitoring.room import UnseenRoom
 from lowmere.replica.monitoring.roster_room import unseen_room
+from lowmere.replica.monitoring.unmeasured import DeclaredLoad, declared_loads
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, StoreUnavailable, under, value_of
 from lowmere.store.feeder_log import count_evidence, read_evidence
@@ -44,6 +45,7 @@ class LastDecision(NamedTuple):
     reserved_for_unheard: bool  # Some farm that its sum lacked had never declared its load.
     roster_revision: int  # that `unseen` is for
     unseen: UnseenRoom | None
+    unmeasured: dict[str, DeclaredLoad]  # by branch with no sum; for the same roster
 
 
 class LastDecisions:
@@ -95,7 +97,7 @@ class LastDecisions:
     ) -> LastDecision | None:
         """The feeder's last decision. Signatures are awaited until that monotonic time.
 
-        Given the revision of its roster, it also works out the room that the feeder's reserves take.
+        Given the revision of its roster, it also works out what the farms' declarations mean for that.
         """
         known = self._decisions.get(feeder_id)
         until_s = patient_until_s if not known or known.last.is_signed else -math.inf
@@ -139,6 +141,9 @@ class LastDecisions:
         rosters = (await client.read(Get(keys.roster)))[0] if roster_revision else []
         roster = value_of(rosters, Feeder, None)
         unseen = await asyncio.to_thread(unseen_room, roster, stored.head.merge_state) if roster else None
+        unmeasured = (
+            await asyncio.to_thread(declared_loads, roster, stored.head.merge_state) if roster else {}
+        )
         self._decisions[feeder_id] = LastDecision(
             last,
             evidence.decided_s,
@@ -148,6 +153,7 @@ class LastDecisions:
             "unheard_kw" in verdict.idle_terms,
             roster_revision,
             unseen,
+            unmeasured,
         )
         return self._decisions[feeder_id]
 

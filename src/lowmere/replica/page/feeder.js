@@ -63,13 +63,14 @@ function alarmsAndNotices({ alarms, notices, start }) {
 }
 
 /** What the last round found. Its figures are left to the Rounds table: awards always fill the cap. */
-function checkInWords({ last, is_cap_unchecked }) {
+function checkInWords({ last, is_cap_unchecked, doubted_branches = [] }) {
   const ending = `Round ${last.round} was ${endingOf(last)}`;
   // A refusal may be of the very cap that is in force, and leave it unchecked.
   const shares = is_cap_unchecked ? " Farms keep to their shares until a round can check the cap in force." : "";
   if (!last.published) return `${ending}. ${sentence(last.reason, last.start_s)}${shares}`;
   if (is_cap_unchecked) return `${ending}, but under a higher cap than the one in force.`;
-  return `${ending}: on last week's load, all that it allows fits under the cap.`;
+  const but = doubted_branches.length ? ` That does not cover branch ${doubted_branches[0].branch_id}, which has no sum.` : "";
+  return `${ending}: on last week's load, all that it allows fits under the cap.${but}`;
 }
 
 function showSafety({ feeder, latest, caps }) {

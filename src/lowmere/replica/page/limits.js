@@ -2,7 +2,7 @@
 
 import { h, show } from "./dom.js";
 import { count, kw, whole } from "./format.js";
-import { capCalled, limitsInTrouble, nameOf } from "./standing.js";
+import { capCalled, isNear, isPressing, limitsInTrouble, nameOf } from "./standing.js";
 
 const TROUBLES_SHOWN = 5;
 const ROWS_SHOWN = 40; // Beyond that, a tree shows only the limits that are measured or in trouble, until it is opened.
@@ -24,19 +24,25 @@ export function showTroubles(feeders) {
 }
 
 /** A level and a few words. Only a fresh measurement under the cap is good news. */
-function stateOf(limit, measured, isInTrouble) {
+function stateOf(limit, measured, isInTrouble, doubt) {
   const holding = measured?.binds ? ", and is holding farms back" : "";
   if (measured?.verdict === "over") return ["bad", `Over its cap${holding}`];
+  if (doubt?.is_likely_over) return ["bad", "Not measured, and its farms' usual peaks are over its cap"];
+  if (doubt) return ["warn", "Not measured, and its farms' declared peaks don't fit"];
   if (isInTrouble && measured?.verdict !== "may_be_over") return ["bad", `Has an alarm${holding}`];
   if (!limit.is_summed) return ["unknown", "Not measured: each farm keeps to its part"];
   if (!measured || measured.verdict === "not_measured") return ["unknown", "No reading"];
-  if (measured.verdict === "may_be_over") return [isInTrouble ? "bad" : "unknown", `May be over its cap${holding}`];
+  if (measured.verdict === "may_be_over") {
+    const words = isNear(measured) ? "Reads under its cap, but may be over" : "Not proved to be under its cap";
+    const isOver = isPressing(measured) || measured.over_cap_s > 0;
+    return [isInTrouble ? "bad" : "unknown", `${isOver ? "May be over its cap" : words}${holding}`];
+  }
   return ["good", measured.binds ? "Binds: it is holding farms back" : "Under its cap"];
 }
 
-function limitRow(limit, measured, isInTrouble) {
+function limitRow(limit, measured, isInTrouble, doubt) {
   const { direction, branch_id, depth, farms, cap_kw, usual_kw, limited_sites } = limit;
-  const [level, words] = stateOf(limit, measured, isInTrouble);
+  const [level, words] = stateOf(limit, measured, isInTrouble, doubt);
   const flow = measured?.kw == null ? "" : `${whole(Math.max(measured.kw, 0))} of `;
   const notes = [
     count(farms, "farm"),
@@ -55,13 +61,15 @@ export function showTree({ feeder, limits = [] }) {
   if (limits.length < 2) return show("limits");
   const measured = new Map(feeder.live?.now?.caps.map((cap) => [nameOf(cap), cap]));
   const troubled = new Set(limitsInTrouble(feeder));
-  const rows = (some) => h("ul.tree", some.map((each) => limitRow(each, measured.get(each.name), troubled.has(each.name))));
+  const doubts = new Map(feeder.doubted_branches?.map((each) => [`branch ${each.branch_id}`, each]));
+  const row = (limit) => limitRow(limit, measured.get(limit.name), troubled.has(limit.name), doubts.get(limit.name));
+  const rows = (some) => h("ul.tree", some.map(row));
   const binding = limits.filter(({ name }) => measured.get(name)?.binds).map(({ name }) => `the ${capCalled(name)}`);
   const isLarge = limits.length > ROWS_SHOWN;
   show(
     "limits",
     h("h2", "Limits", h("small", binding.length ? `Binding now: ${binding.join(", ")}` : "")),
-    rows(limits.filter(({ name, is_summed }) => !isLarge || is_summed || troubled.has(name))),
+    rows(limits.filter(({ name, is_summed }) => !isLarge || is_summed || troubled.has(name) || doubts.has(name))),
     isLarge && h("details", h("summary", `All ${count(limits.length, "limit")}`), rows(limits)),
   );
 }

@@ -9,6 +9,9 @@ const BY_NAME = new Intl.Collator("en", { numeric: true });
 const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
 
+// Of a cap, as in cli/status.py. A flow under this is in doubt only for what can't be seen, which is no news.
+const NEAR_CAP = 0.5;
+
 const ALARMS = {
   overload_forecast: "Overload forecast",
   temporary_cap_unchecked: "Temporary cap unchecked",
@@ -62,8 +65,12 @@ function partInWords(now) {
   return `${now.draw_kw < 0 ? "Exporting" : "At"} ${part} of ${capOf(cap)}`;
 }
 
+/** Whether a cap's flow, or its mean in this quarter-hour, is measured at a large part of it. */
+export const isNear = ({ kw, cap_kw, interval_mean_kw, projected_kw, projected_cap_kw }) =>
+  Math.max(kw, interval_mean_kw ?? 0, projected_kw ?? 0) > NEAR_CAP * Math.min(cap_kw, projected_cap_kw ?? cap_kw);
+
 /** Of the caps that the server does not find to be kept, those whose own figure is over, and not just its bounds. */
-const isPressing = ({ verdict, verdict_on, kw, cap_kw }) => verdict !== "under" && (verdict_on === "mean" || kw > cap_kw);
+export const isPressing = (cap) => cap.verdict !== "under" && (cap.kw > cap.cap_kw || (cap.verdict_on === "mean" && isNear(cap)));
 
 function overInWords(cap, when = "") {
   const isSure = cap.verdict === "over";
@@ -86,9 +93,11 @@ function measured(now) {
   const over = now.caps.find(isPressing);
   if (over) return is("warn", overInWords(over));
   if (now.is_doubted) return is("unknown", "Meter in doubt");
-  const unsure = now.caps.find(({ verdict }) => verdict !== "under");
+  const doubted = now.caps.filter(({ verdict }) => verdict !== "under");
+  const unsure = doubted.find(isNear) ?? doubted[0];
   if (!unsure) return now.is_mean ? is("unknown", `${partInWords(now)} in the last quarter-hour`) : is("good", partInWords(now));
-  if (unsure.verdict === "may_be_over") return is("unknown", `${partInWords(now)}; may be over ${capOf(unsure)}`);
+  const doubt = isNear(unsure) ? "may be over" : "not proved to be under";
+  if (unsure.verdict === "may_be_over") return is("unknown", `${partInWords(now)}; ${doubt} ${capOf(unsure)}`);
   return now.draw_kw === null ? is("unknown", "Being measured") : is("warn", `No live reading for ${capOf(unsure)}`);
 }
 
@@ -121,7 +130,7 @@ export function limitsInTrouble({ live, alarmed_branches = [] }) {
 }
 
 export function standing(feeder) {
-  const { last, owner, overdue, clock_problem, refusals, orders, farms, revoked, live } = feeder;
+  const { last, owner, overdue, clock_problem, refusals, orders, farms, revoked, live, doubted_branches = [] } = feeder;
   const [in_fallback, silent] = [feeder.in_fallback - revoked, feeder.silent - revoked];
   const [breach, over] = live ? [live.cap_breaches[0], overCap(live)] : [];
   if (breach && (breach.verdict === "over" || over?.verdict !== "over")) return is("bad", breachTitle(breach));
@@ -135,6 +144,9 @@ export function standing(feeder) {
   if (alarm) return is("bad", alarmTitle(alarm));
   if (last?.alarms.length) return is("bad", `${count(last.named_farms, "farm")} named`);
   if (!owner || overdue) return is("bad", "Not being checked");
+  const likely = doubted_branches.find((each) => each.is_likely_over);
+  if (likely) return is("bad", `Usual load is over the cap of branch ${likely.branch_id}`);
+  if (live?.now?.age_s != null && live.now.caps.some(isPressing)) return measured(live.now);
   if (feeder.awaits_farms && !orders.paused && !orders.to_share) return is("unknown", "Waiting for farms");
   const held = orders.to_share ? "Held to shares, and " : "";
   if (refusals >= MANY_REFUSALS && !orders.paused) return is("warn", `${held}${count(refusals, "round")} refused`);
@@ -148,7 +160,9 @@ export function standing(feeder) {
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
   if (silent > MANY_IN_FALLBACK * farms) return is("warn", `${count(silent, "farm")} silent`);
   if (last.named_farms) return is("warn", `${count(last.named_farms, "farm")} named`);
-  return measured(live?.now);
+  const [draw, [doubted]] = [measured(live?.now), doubted_branches];
+  if (draw.level !== "good" || !doubted) return draw;
+  return is("unknown", `${draw.words}; peaks may not fit the cap of branch ${doubted.branch_id}`);
 }
 
 /** Of the red ones, those that are over a cap come first. Otherwise by name, so that the list keeps still while nothing changes. */
