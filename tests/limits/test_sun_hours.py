@@ -1,4 +1,4 @@
-"""The hours in which a farm may export, outside which its hidden export excuses no overload."""
+"""The hours in which a farm may export, outside which its hidden export explains no overload."""
 
 import numpy as np
 import pytest
@@ -29,12 +29,13 @@ def test_a_farm_declares_its_hours_of_sun_with_one_more_on_either_side(sun, decl
     assert local.declared_peaks(coop.farms[0], coop.now).sun_hours == declared
 
 
-@pytest.mark.parametrize(("hour", "has_alarm"), [(2, True), (7, False), (12, False), (18, True)])
-def test_export_that_the_live_sum_hides_excuses_an_overload_only_by_day(hour, has_alarm):
+@pytest.mark.parametrize(("hour", "is_day"), [(2, False), (7, True), (12, True), (18, False)])
+def test_export_that_the_live_sum_may_hide_stops_no_alarm_and_is_given_as_a_doubt_by_day(hour, is_day):
     coop, loop = with_sun(8, 9), FeederLoop()
     loop.follow(CapsInForce(coop.feeder, coop.outlook), RoundChecked(coop.state))
     summing = PlainSum(loop.ranges, 0.0, np.random.default_rng(0))
     for tick in range(9):
         now_s = (START + DAY) * 900.0 + 3600 * hour + 10 * tick
         loop.read_sum(now_s, summing.tick(tick, now_s, np.full(FARMS, 1.1 * CAP_KW / FARMS)))
-    assert bool(overload_alarm(loop.status(now_s).constraints[0])) == has_alarm
+    (status,) = loop.status(now_s).constraints
+    assert overload_alarm(status) and ("less than it can report" in status.doubt) == is_day

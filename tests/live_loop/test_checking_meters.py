@@ -253,11 +253,13 @@ def test_two_meters_get_discharge_for_an_overload_that_a_floor_could_explain(
     assert not under_load(feeder, 930, 100)
 
 
-def test_one_sound_meter_raises_the_alarm_for_an_overload_that_a_floor_could_explain():
+def test_one_sound_meter_gets_the_alarm_and_discharge_for_an_overload_that_a_floor_could_explain():
     feeder = beside_a_large_farm()
-    feeder.gains["main"] = 0.7
-    assert under_load(feeder, 1140, 900, 370.0) and max(feeder.charged_kw[-800:]) == 0
-    assert feeder.live.intervals[FIRST].is_breach
+    feeder.gains["main"], feeder.is_stalled[:] = 0.7, True
+    assert under_load(feeder, 1140, 900, 370.0) and feeder.live.intervals[FIRST].is_breach
+    feeder.is_stalled[:] = False
+    under_load(feeder, 1140, 1500, 370.0)
+    assert np.mean(feeder.charged_kw[-900:]) < -100
 
 
 def test_a_lone_meter_that_reads_low_allows_no_charging_in_an_overload_that_a_floor_could_explain():

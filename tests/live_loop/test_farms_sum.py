@@ -7,9 +7,12 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.core.control.grant import BY_METERS_S
 from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.reserve import guard_for
-from lowmere.core.live.interface import CapsInForce
+from lowmere.core.limits.scales import DAY_PARTS
+from lowmere.core.limits.state import CheckState, LastSum, dump_state
+from lowmere.core.live.interface import CapsInForce, RoundChecked
 from lowmere.core.secagg.live.values import PlainSum, Quantity
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, decided, longest_over_s
 from tests.open_bugs import still_open
@@ -60,7 +63,7 @@ def test_farms_that_export_to_their_neighbours_raise_no_breach():
     assert AlarmKind.CAP_BREACHED not in {alarm.kind for alarm in live.measured(FIRST + 4).alarms}
 
 
-def decisions_for(draws_kw, export_kw):
+def decisions_for(draws_kw, export_kw, last_week_kw=None):
     """A quarter-hour's decisions for farms with these draws and export connections, and its alarms."""
     feeder = FeederModel(meters=())
     sites = tuple(
@@ -68,6 +71,11 @@ def decisions_for(draws_kw, export_kw):
     )
     live, outlook = feeder.live, RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(feeder.cap_kw))
     live.follow(CapsInForce(replace(feeder.feeder, sites=sites), outlook))
+    if last_week_kw:
+        peaks_kw = dict(zip(live.site_ids, np.clip(last_week_kw, 0, None).tolist(), strict=True))
+        peaks = {site_id: pack(np.full(DAY_PARTS, kw)) for site_id, kw in peaks_kw.items()}
+        summed = LastSum(pack(np.full(DAY, sum(last_week_kw))), pack(feeder.cap_kw))
+        live.follow(RoundChecked(dump_state(CheckState(peaks, peaks_kw, last_sums={"": summed}))))
     summing, decisions = PlainSum(live.ranges, 0.0, feeder.rng), []
     for tick in range(90):
         now_s, summing.ranges = feeder.now_s + 10 * tick, live.ranges
@@ -83,8 +91,15 @@ def test_the_room_that_exports_make_is_granted():
 
 
 def test_exports_that_a_large_farms_floor_hides_raise_no_breach_and_ask_for_no_discharge():
-    decisions, alarms = decisions_for([70.0] * 19 + [-600.0], [0.0] * 19 + [600.0])
+    draws_kw = [70.0] * 19 + [-600.0]
+    decisions, alarms = decisions_for(draws_kw, [0.0] * 19 + [600.0], last_week_kw=draws_kw)
     assert not alarms and not any(each.discharge > 0 for each in decisions)
+
+
+@pytest.mark.parametrize("last_week_kw", [[40.0] * 19 + [-600.0], [70.0] * 19 + [-300.0]])
+def test_hidden_exports_excuse_no_sum_that_they_did_not_keep_under_the_cap_last_week(last_week_kw):
+    decisions, alarms = decisions_for([70.0] * 19 + [0.0], [0.0] * 19 + [600.0], last_week_kw)
+    assert alarms and decisions[-1].discharge > 0
 
 
 def test_a_breach_is_found_though_every_farm_could_export():

@@ -36,7 +36,7 @@ def with_a_step(feeder, step_kw, last_s):
 @pytest.mark.slow
 @pytest.mark.parametrize("meters", [BOTH, ()], ids=["meters", "live sum"])
 @pytest.mark.parametrize("load_kw", [200.0, 600.0, 900.0, 970.0])
-@pytest.mark.parametrize(("delay_s", "step"), [(1, 0.8), (5, 0.6)])
+@pytest.mark.parametrize(("delay_s", "step"), [(1, 0.8), (5, 0.6), (15, 0.6), (30, 0.6)])
 def test_the_stated_step_is_held_at_any_time_unless_load_alone_breaches(meters, load_kw, delay_s, step):
     feeder = full_feeder(meters, load_kw, delay_s)
     for last_s in LASTS_S:

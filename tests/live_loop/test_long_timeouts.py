@@ -2,7 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from lowmere.core.limits.reserve import live_limits
+from tests.limits import coop
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FeederModel
 
 
@@ -55,3 +58,15 @@ def test_it_costs_under_4_percent_of_the_cap():
         kind(load_kw=300.0, award_kw=1100.0).run(1800)[900:].mean() for kind in (FeederModel, Slow)
     )
     assert usual - 0.04 < slow < usual
+
+
+def test_the_fallback_allowance_keeps_the_same_room_for_a_time_with_no_replica():
+    def allowance_kw(timeout_s):
+        sites = tuple(replace(site, timeout_s=timeout_s) for site in coop.FEEDER.sites)
+        state = coop.Coop(replace(coop.FEEDER, sites=sites, firm_cap_kw=coop.CAP_KW)).run().state
+        battery_kw = sum(site.battery.kw for site in sites)
+        return live_limits(coop.FEEDER, state).allowance_kw.max(), battery_kw
+
+    (usual_kw, battery_kw), (slow_kw, _) = allowance_kw(None), allowance_kw(60.0)
+    kept_kw = min(battery_kw, 0.6 * coop.CAP_KW) * 55 / 900
+    assert slow_kw > 0 and usual_kw - slow_kw == pytest.approx(kept_kw, rel=0.05)

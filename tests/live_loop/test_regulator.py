@@ -2,6 +2,7 @@
 
 import pytest
 
+from lowmere.core.live.regulator import Measurement, Regulator
 from tests.live_loop.feeder_model import FeederModel
 
 
@@ -32,3 +33,14 @@ def test_after_a_sudden_load_the_draw_settles_clear_of_the_cap_at_any_minute_of_
     feeder.run(40)
     feeder.other_kw = 333.0 if want else 667.0
     assert feeder.run(90)[30:].max() < 0.997
+
+
+@pytest.mark.parametrize("draw_kw", [0.0, 300.0, 610.0, 720.0])
+def test_far_under_the_cap_the_increment_does_not_follow_the_draw(draw_kw):
+    def increment_kw(kw):
+        return (
+            2000 * Regulator().decide(0.0, Measurement(0.0, kw, 0.0, 0.0, 0.0, 0.0, 2000.0), 1000.0, 0, 5)[1]
+        )
+
+    assert increment_kw(draw_kw) == increment_kw(draw_kw + 60)
+    assert (990 - draw_kw) / 2 < increment_kw(draw_kw) < 990 - draw_kw

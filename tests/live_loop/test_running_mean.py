@@ -136,3 +136,16 @@ def test_a_clock_that_is_set_back_after_a_recall_stops_no_reading():
     hold(case, 800, 10)
     case.now_s -= 600
     assert hold(case, 700, 700)[-1].kw == pytest.approx(700, abs=1)
+
+
+@pytest.mark.parametrize("meters", [BOTH, ()])
+def test_a_feeders_first_owner_counts_the_time_before_it_at_the_farms_peaks(meters):
+    feeder = FeederModel(1150.0, 0.0, CAP_KW, meters)
+    feeder.has_owner, feeder.is_off[:] = False, True
+    feeder.run(450)
+    feeder.has_owner = True
+    feeder.set_load(500.0)
+    feeder.change_owner(inherits=False).boot(slice(None))
+    feeder.run(60)
+    assert feeder.status.constraints[0].held_back_kw > 0
+    assert feeder.run(1290)[-800:].mean() > 0.8 and feeder.worst_mean < 1

@@ -201,44 +201,6 @@ def test_farms_that_are_cut_off_while_they_import_make_no_certain_breach_of_the_
     assert status.verdict == case.quarter_hour("export")[0] == "may_be_over" and "absent" in status.doubt
 
 
-def beside_a_large_farm(load, large_farms_kw):
-    """The status under this load while batteries are stalled, and their power once they have answered."""
-    feeder = FeederModel(500.0, 0.0, meters=())
-    feeder.import_kw[0] = 400.0
-    feeder.change_owner().run(60)
-    feeder.load_kw[:], feeder.load_kw[0] = (load * CAP_KW - large_farms_kw) / 19, large_farms_kw
-    feeder.is_stalled[:] = True
-    feeder.run(90)
-    (status,), feeder.is_stalled[:] = feeder.status.constraints, False
-    feeder.run(840)
-    feeder.change_owner().run(830)
-    return status, np.array(feeder.charged_kw[900:1800]), feeder
-
-
-@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 370.0])
-def test_a_large_farm_that_draws_less_than_it_can_report_causes_no_alarm_or_discharge(large_farms_kw):
-    status, charged_kw, feeder = beside_a_large_farm(0.93, large_farms_kw)
-    assert not overload_alarm(status) and not feeder.live.measured(FIRST + 2).alarms and min(charged_kw) == 0
-
-
-@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 200.0, 300.0, 370.0])
-@pytest.mark.parametrize("load", [1.04, 1.14])
-def test_an_overload_that_a_floor_could_explain_stops_charging_and_is_never_under(load, large_farms_kw):
-    status, charged_kw, feeder = beside_a_large_farm(load, large_farms_kw)
-    assert (
-        status.verdict == feeder.live.intervals[FIRST + 1].verdict == "may_be_over" and max(charged_kw) <= 0
-    )
-    assert overload_alarm(status) or "a large farm may draw less" in status.doubt
-
-
-@pytest.mark.parametrize(("load", "large_farms_kw"), [(1.04, 0.0), (1.14, 0.0), (1.14, 100.0), (1.4, 370.0)])
-def test_an_overload_that_no_floor_can_explain_gets_an_alarm_and_discharge(load, large_farms_kw):
-    status, charged_kw, feeder = beside_a_large_farm(load, large_farms_kw)
-    unsure_kw = min(large_farms_kw, feeder.live.ranges.low_kw[0])
-    assert overload_alarm(status)
-    assert load * CAP_KW + charged_kw.mean() == pytest.approx(0.985 * CAP_KW + unsure_kw, abs=12)
-
-
 def test_meters_that_are_found_to_read_low_clear_no_breach():
     feeder = FeederModel()
     feeder.meters = dict.fromkeys(BOTH, lambda kw: 0.75 * kw)

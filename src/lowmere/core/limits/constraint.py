@@ -12,6 +12,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits.bids import NO_SALE, at_step, lowest_step
 from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.limits.reserve import FarmBounds
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS, OPEN
 from lowmere.core.limits.summed import Summed
@@ -140,8 +141,10 @@ class ConstraintCheck:
             over_listing_kw=np.full(DAY, farms.beyond_kw[self._limit.members].sum()),
             rise_kw=feeder.safety * feeder.design_rise * worst_kw,
         )
+        overrun_s = np.array([site.overrun_s for site in feeder.installed_sites])
+        overrun_kw = overrun_reserve_kw(farms.battery_kw, overrun_s, feeder.cap_kw)  # as the live loop keeps
         cut_off = no_sun._replace(
-            guard_kw=np.full(DAY, self._unseen_by_anyone_kw()),
+            guard_kw=np.full(DAY, self._unseen_by_anyone_kw() + overrun_kw),
             cut_kw=(cap_kw - self._limit.firm_cap_kw).clip(0),
         )
         return no_sun, cut_off

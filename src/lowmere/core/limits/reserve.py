@@ -30,7 +30,7 @@ from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.ranges import GridConnection, Integers
 
 # In kW of room, for each kW that a floor cuts off a farm's range. What is cut off can raise the sum, which
-# stops charging. An overload within it gets no discharge or alarm.
+# stops charging, and can pass for an overload.
 # Chosen: see journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md.
 FLOOR_COST = 0.2
 METERS_PAY_FROM = 0.1  # of the cap. Chosen: see journal/decisions/the-guard.md.
@@ -66,6 +66,8 @@ class FarmBounds(NamedTuple):
     sun_hours: Integers  # farm x 2: the first hour in which it may export, and for how many
     is_disproved: Bools  # The last round caught it cheating in the secure sum.
     groups: tuple[FarmGroup, ...] = ()  # No farm is in two. Only the live loop uses them.
+    earlier_days_kw: Floats | None = None  # likewise; by slot, their highest summed demand until a day ago
+    mean_load_kw: Floats | None = None  # likewise; by slot, the week's mean of their demand less solar
 
     @property
     def is_over_listing(self) -> Bools:
@@ -267,6 +269,11 @@ def live_limits(feeder: Feeder, state: bytes, branch: Branch | None = None) -> L
     everyone, allowance = np.ones(len(bounds.site_ids), bool), known.held_allowance()
     worst_days = known.worst_days.get(branch.branch_id if branch else "", WorstDays())
     groups = tuple(_group(feeder, bounds, allowance, *each) for each in worst_days.groups(bounds.site_ids))
+    if (days_kw := worst_days.before_the_last_day_kw(bounds.site_ids, bounds.highest_kw)) is not None:
+        shift = round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+        bounds = bounds._replace(earlier_days_kw=highest_near_kw(days_kw, shift))
+    if last := known.last_sums.get(branch.branch_id if branch else ""):
+        bounds = bounds._replace(mean_load_kw=unpack(last.load_kw))
     return LiveLimits(bounds._replace(groups=groups), sold_kw, bounds.charging_kw(everyone, allowance))
 
 

@@ -9,6 +9,7 @@ from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.checking_meters import CheckingMeters, unnoticed_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export_meters import UnlistedExport
+from lowmere.core.live.floors import explained_kw
 from lowmere.core.live.ledger import Ledger, rounding_s
 from lowmere.core.live.means import NOISE_SIGMAS, Flow
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH
@@ -82,11 +83,20 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         excess_kw = max(self.checking.beyond_sum_kw(now_s, 1).values(), default=0.0)
         seen = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
+        lifted_kw = self._lifted_kw(now_s, reading, constraint)
+        seen = seen._replace(unsure_kw=seen.unsure_kw + lifted_kw, lifted_kw=lifted_kw)
         guard_kw = seen.reserves_kw["guard_kw"]
         slack_kw = unnoticed_kw(constraint.cap_kw(now_s), seen.noise_kw)
         freed_kw = self.checking.freed_kw(now_s, guard_kw, slack_kw, response_s)
         left_kw = {**seen.reserves_kw, "guard_kw": guard_kw - freed_kw}
         return seen._replace(reserve_kw=seen.reserve_kw - freed_kw, reserves_kw=left_kw, freed_kw=freed_kw)
+
+    def _lifted_kw(self, now_s: float, reading: SumReading, constraint: Constraint) -> float:
+        """The part of a sum that is put down to floors: all that they can add, if a meter would tell."""
+        if not (most_kw := constraint.sums.lifted_kw(reading)) or self.checking.is_answering(now_s):
+            return most_kw
+        bounds, cap_kw = constraint.sums.bounds, constraint.cap_kw(now_s)
+        return min(explained_kw(bounds, ~reading.absent, slot_at(now_s), cap_kw), most_kw)
 
     def _with_unlisted_export(
         self, now_s: float, seen: Measurement, cap_kw: float, rating_kw: float

@@ -3,7 +3,7 @@
 A reading less the sum would show a farm that is missing from it, so they keep their readings (P5). Each says
 only by how much it reads more than the sum with all its reserves. That excess is reserved too. It also says
 whether it reads over a cap, which a sum can miss while the load is in its reserves. If two keep saying so,
-part of the reserves counts as load for a while.
+part of the reserves counts as load for a while. If one does, large farms' floors do.
 
 Each also says whether it vouches for the sum without the guard. While one does and none objects, most of the
 guard is freed: if that meter is sound no farm is hiding load, and if it is the one fault, the sum is true.
@@ -120,6 +120,10 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
                 text = f"meter {meter_id} reads {more} than the farms' sum and its reserves"
                 yield Alarm(AlarmKind.METERS_DIFFER, f"{text}, so it is wrong, or some {what} is not summed")
 
+    def is_answering(self, now_s: float) -> bool:
+        """Whether any meter has lately said if it reads over the cap."""
+        return any(abs(now_s - at_s) <= ANSWER_LIFE_S for at_s, _ in self.answers.values())
+
     def over_cap(self, now_s: float, cap_kw: float, side: int) -> list[str]:
         """The meters that read over this cap: on import if `side` is 1, and on export if it is -1."""
         return [
@@ -157,13 +161,18 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         }
 
     def judged(self, now_s: float, seen: Measurement, cap_kw: float) -> Measurement:
-        """A sum's measurement, with the overload that two meters confirm as load. Call it for each sum."""
+        """A sum's measurement, with the overload that two witnesses confirm as load. Call it for each sum.
+
+        The sum itself is one, for as much as it reads over the cap.
+        """
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
         kw = kw if abs(now_s - at_s) < DOUBTED_S else 0.0
-        is_over = len(self.over_cap(now_s, cap_kw, 1)) >= METERS_NEEDED
+        meters = len(self.over_cap(now_s, cap_kw, 1))
+        is_over = meters + (sure_kw + seen.lifted_kw > cap_kw and seen.lifted_kw > kw) >= METERS_NEEDED
         self.missed = (self.missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
         if self.missed == CONFIRMED_AFTER:
-            kw = max(kw, float((1 + CONFIRMED_STEP) * cap_kw - sure_kw))
+            step_kw = (1 + CONFIRMED_STEP) * cap_kw - sure_kw
+            kw = max(kw, float(step_kw if meters >= METERS_NEEDED else seen.lifted_kw))
             self.missed, self.confirmed = 0, (now_s, kw)
         return seen._replace(unsure_kw=seen.unsure_kw - min(kw, seen.unsure_kw + seen.reserve_kw))
 

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
-from lowmere.core.limits.overrun import overrun_reserve_kw
+from lowmere.core.limits.overrun import overrun_reserve_kw, slow_reserve_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
@@ -113,6 +113,7 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
     unmeasured_kw_s = min(tick.clock_error_s, MAX_SKEW_S) * cap_kw
     unmeasured_kw_s += gap_excess_kw_s(now_s, constraint, own, tick.is_metered)
     overrun_kw = overrun_reserve_kw(constraint.sums.bounds.battery_kw, constraint.sums.overrun_s, cap_kw)
+    overrun_kw += slow_reserve_kw(response_s, cap_kw) if constraint.side > 0 else 0.0
     seen = seen._replace(unmeasured_kw_s=unmeasured_kw_s, reserve_kw=seen.reserve_kw + overrun_kw)
     if constraint.exporters:
         seen = seen._replace(reserve_kw=seen.reserve_kw + charging.ended_kw(seen.taken_s - response_s))
@@ -148,12 +149,13 @@ def _cap_to_keep_kw(tick: Tick, constraint: Constraint, own: ConstraintState) ->
 
 def gap_excess_kw_s(now_s: float, constraint: Constraint, own: ConstraintState, is_metered: bool) -> float:
     """The most by which this interval's unmeasured time has passed the cap. Export lapses to safe shares."""
-    if constraint.side < 0 or not (unmeasured_s := own.gaps.as_of(now_s)):
+    unmeasured_s, unwatched_s = own.gaps.as_of(now_s), own.unwatched_s(now_s)
+    if constraint.side < 0 or not (unmeasured_s or unwatched_s):
         return 0.0
-    worst = constraint.sums.worst_draw(slot_at(now_s))
+    worst, cap_kw = constraint.sums.worst_draw(slot_at(now_s)), own.log.caps.in_gaps_kw(now_s, constraint)
     if is_metered:  # Meters read on through a takeover. Both must have lost their past for this.
         worst = worst._replace(surge_kw=worst.lasting_kw)
-    return worst.excess_kw_s(unmeasured_s, own.log.caps.in_gaps_kw(now_s, constraint))
+    return worst.excess_kw_s(unmeasured_s, cap_kw) + max(constraint.sums.peak_kw - cap_kw, 0.0) * unwatched_s
 
 
 def _with_meter_checks(now_s: float, decision: Decision, meters: FeederMeters) -> Decision:

@@ -2,7 +2,8 @@
 
 A large farm's range starts at a floor, which keeps the guard small and hides that farm. But a farm that is
 under its floor raises the sum. Anything that could separate that from load would show the farm's draw. So the
-part of the sum that floors can have added is unsure: it stops charging, but causes no discharge or alarm.
+part of the sum that last week (`floors.py`) or a meter puts down to floors is unsure: it stops charging, but
+causes no discharge or alarm.
 journal/fixes/live-loop/a-change-of-ranges-showed-a-large-farm.md has the trials.
 """
 
@@ -51,6 +52,7 @@ class FarmsSum:
         self._reserved: tuple[tuple[int, bytes], dict[str, float], Floats] | None = None  # It seldom changes.
         connections_kw = feeder.connections_kw[0] + float(bounds.beyond_kw.sum())
         self.highest_kw = min((1 + bounds.losses) * connections_kw, MOST_DRAW * feeder.cap_kw)
+        self.peak_kw = min((1 + bounds.losses) * float(bounds.peak_kw.sum()), self.highest_kw)  # of load
         both_kw = [max((1 + feeder.losses) * kw, MOST_DRAW * feeder.cap_kw) for kw in feeder.connections_kw]
         self.possible = Bounded(-both_kw[1], both_kw[0])  # its connections, or what any feeder can carry
 
@@ -69,7 +71,7 @@ class FarmsSum:
             self._reserved = key, found._asdict(), bounds.import_kw - is_by_farm * bounds.bound_kw[:, slot]
         return dict(self._reserved[1]), self._reserved[2]
 
-    def _lifted_kw(self, reading: SumReading) -> float:
+    def lifted_kw(self, reading: SumReading) -> float:
         """The most that floors can have added to the reports of the present farms. None exports by night."""
         may_export = self.bounds.may_export(int(reading.taken_s // INTERVAL_S) % DAY)
         floors_kw = (reading.least_kw - may_export * self._lowest_kw).clip(0)
@@ -85,11 +87,10 @@ class FarmsSum:
         is_counted, absent, reserves_kw = reading.age != NOT_COUNTED, reading.absent, seen.reserves_kw
         import_kw, low_kw = self.bounds.import_kw, reading.least_kw
         false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
-        lifted_kw = self._lifted_kw(reading)
         unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
         least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)
-        if 0 < seen.draw_kw - cap_kw <= lifted_kw:
+        if 0 < seen.draw_kw - cap_kw <= self.lifted_kw(reading):
             doubt = _LIFTED
         reserved_kw = sum(reserves_kw[each] for each in _FOR_ABSENT_FARMS)
         all_kw = (1 + self.bounds.losses) * (self._most_absent_kw - low_kw) @ absent
@@ -101,9 +102,9 @@ class FarmsSum:
             Bounded(float(least_kw), float(seen.draw_kw + seen.reserve_kw + unreserved_kw)),
             doubt,
             seen.noise_kw,
-            seen.unsure_kw - lifted_kw,
+            seen.unsure_kw - seen.lifted_kw,
             unreserved_kw=unreserved_kw,
-            lifted_kw=lifted_kw,
+            lifted_kw=seen.lifted_kw,
         )
         carried_kw = float((-low_kw).clip(0) @ (absent & is_counted))
         export = Flow(-reading.total_kw, draw.bounds.mirrored(), doubt, seen.noise_kw, carried_kw)
@@ -136,6 +137,6 @@ class FarmsSum:
         reserve_kw += reserves_kw["meter_excess_kw"]
         # An absent farm may have lost its supply, so the report that is carried for it is only a guess.
         carried_kw = with_losses * float(self._carried_kw @ (absent & (reading.age != NOT_COUNTED)))
-        seen = draw_kw, carried_kw + self._lifted_kw(reading), reserve_kw, reading.noise_kw
+        seen = draw_kw, carried_kw, reserve_kw, reading.noise_kw
         batteries_kw = with_losses * unseen_kw, with_losses * present_kw
         return Measurement(reading.taken_s - SAMPLE_AGE_S, *seen, *batteries_kw, reserves_kw=reserves_kw)

@@ -16,6 +16,7 @@ from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.limits.branch_parts import may_be_signalled
+from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.beyond_listings import FarmsBeyond
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.checking_meters import Answer, Question
@@ -212,6 +213,8 @@ class FeederLoop:
     def _log_reading(self, now_s: float, branch_id: str, taken_s: float, period_s: float = 0.0) -> None:
         self._has_new_reading = True
         for constraint, own in self._measured_at(branch_id):
+            if own.gaps == Gaps():
+                own.first_read_s = float(now_s)
             own.gaps = own.gaps.with_reading(float(now_s))
             if flow := self._flow(now_s, constraint):
                 own.log.note(

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct, field, msgpack
 
 from lowmere.alarms import Alarm
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.backfill import Gaps
 from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.constraint import Constraint
@@ -25,6 +26,7 @@ from lowmere.core.live.means import Intervals
 from lowmere.core.live.meters import FeederMeters
 from lowmere.core.live.regulator import Measurement, Regulator
 from lowmere.core.live.status import LiveStatus
+from lowmere.core.secagg.live.values import TICK_S
 
 
 class Sent(NamedTuple):
@@ -43,10 +45,17 @@ class ConstraintState(Struct, dict=True, omit_defaults=True):
     regulator: Regulator = field(default_factory=Regulator)
     sheds_in: int = -1  # the last interval in which farms' shares of export failed to hold the cap
     gaps: Gaps = Gaps()
+    first_read_s: float | None = None  # if no owner had measured this cap before
 
     def __post_init__(self) -> None:
         self.sent: Sent | None = None
         self.leases: tuple[Ledger, GrantedCharging] | None = None
+
+    def unwatched_s(self, now_s: float) -> float:
+        """The part of this interval that came before the first reading, which stands for one tick."""
+        if self.first_read_s is None or self.first_read_s // INTERVAL_S != now_s // INTERVAL_S:
+            return 0.0
+        return max(self.first_read_s % INTERVAL_S - TICK_S, 0.0)
 
     def leases_at(self, now_s: float, constraint: Constraint) -> tuple[Ledger, GrantedCharging]:
         """What has been granted under this cap, and to its members' batteries. Both begin at their worst."""

@@ -6,7 +6,7 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     lift      = cap * (1 - MARGIN) - aim
     excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -lift)
     cut       = k * excess / room sold,     k = 1, or 2, 8, 32... as cuts in a row leave a clear excess
-    increment = (-excess - increments that the reading can't show yet) / the batteries' kW
+    increment = (-excess, in coarse steps - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
 Batteries may be unable to cover the load during a cut. So before a known one in the same interval, the draw
@@ -28,6 +28,7 @@ from typing import NamedTuple
 from msgspec import Struct, field
 
 from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.limits.overrun import PROMPT_S
 from lowmere.core.live.means import Intervals, mean_noise_kw
 
 PERIOD_S = 10.0  # between signals
@@ -35,6 +36,7 @@ MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the ver
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
+TOLD_ROOMS = 0.1, 0.2, 0.3, 0.5, 0.8  # of the cap: more room than the first is rounded down to one of these
 _MOST_ESCALATIONS = 10
 
 
@@ -51,6 +53,7 @@ class Measurement(NamedTuple):
     unmeasured_kw_s: float = 0.0  # the most by which this interval's gaps in the readings have passed the cap
     reserves_kw: Mapping[str, float] = {}  # a sum's reserve for import, by name
     freed_kw: float = 0.0  # of the guard, since a meter vouched for the sum
+    lifted_kw: float = 0.0  # the part of `unsure_kw` that is put down to large farms' floors
     load_kw: float = math.inf  # the most of `draw_kw` that would be left if all charging stopped
 
 
@@ -154,7 +157,9 @@ class Regulator(Struct, omit_defaults=True):
         cut_kw = (1 + is_clear) * self.cuts.answer_kw(now_s, excess_kw, is_clear, shown_s, 4.0)
         cut = _within(cut_kw / charging_kw, 0.0, 1.0)
         self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
-        increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
+        has_room_for_all = -excess_kw - seen.unseen_kw >= battery_kw
+        room_kw = -excess_kw if has_room_for_all else _coarse_kw(-excess_kw, cap_kw)
+        increment = _within((room_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
 
     def _lasting_kw(
@@ -178,7 +183,8 @@ class Regulator(Struct, omit_defaults=True):
     def _cannot_wait(self, now_s: float, seen: Measurement, cap_kw: float, response_s: float) -> bool:
         """Whether the interval could end over its cap, if discharge waited for a whole cut to show."""
         left_s = INTERVAL_S - now_s % INTERVAL_S
-        if not response_s < left_s <= LEAST_LEFT_S + response_s:
+        # Slow batteries take longer to show the cut, to start discharging, and to give the excess back.
+        if not response_s < left_s <= LEAST_LEFT_S + response_s + 5 * max(response_s - PROMPT_S, 0.0):
             return False
         # The excess may have begun just after the last reading.
         lasts_s = PERIOD_S + now_s - seen.taken_s + min(left_s, PERIOD_S + 2 * response_s)
@@ -201,6 +207,13 @@ class Regulator(Struct, omit_defaults=True):
             self.over_kw + max((self.ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
             self.surely_over_kw + max(self.surely_ahead / left_s, 0.0),
         )
+
+
+def _coarse_kw(room_kw: float, cap_kw: float) -> float:
+    """The room that a signal tells of. Far under the cap it is rounded down, or it would give the draw."""
+    if room_kw > cap_kw > 0:  # The feeder exports.
+        return room_kw // cap_kw * cap_kw
+    return max((part * cap_kw for part in TOLD_ROOMS if 0 < part * cap_kw <= room_kw), default=room_kw)
 
 
 def _within(value: float, least: float, most: float) -> float:

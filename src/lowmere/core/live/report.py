@@ -84,9 +84,10 @@ class Report(NamedTuple):
         if unmeasured_s := own.gaps.as_of(now_s):
             highest_kw = (constraint.exporters or constraint.sums).highest_kw
             status = with_gap(status, unmeasured_s, highest_kw - own.log.caps.in_gaps_kw(now_s, constraint))
-            if excess_kw_s := gap_excess_kw_s(now_s, constraint, own, self.is_metered):
-                held_back_kw = min(excess_kw_s / make_up_s(now_s, self.response_s), status.cap_kw)
-                status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
+        if excess_kw_s := gap_excess_kw_s(now_s, constraint, own, self.is_metered):
+            held_back_kw = min(excess_kw_s / make_up_s(now_s, self.response_s), status.cap_kw)
+            unmeasured_s += own.unwatched_s(now_s)
+            status = replace(status, unmeasured_s=unmeasured_s, held_back_kw=float(held_back_kw))
         return status
 
     def meter_alarms(self, branch_id: str) -> Sequence[Alarm]:

@@ -1,0 +1,87 @@
+"""With no meter, a sum over the cap is an overload unless last week shows that it is only the floors."""
+
+import numpy as np
+import pytest
+
+from lowmere.core.live.constraint_log import overload_alarm
+from tests.live_loop.feeder_model import CAP_KW, FIRST, FeederModel
+
+
+def beside_a_large_farm(others_kw, large_farms_kw, has_hourly_sum=True):
+    """A feeder that drew this much all last week. The large farm reports 275 kW or more."""
+    feeder = FeederModel(0.0, 0.0, meters=())
+    feeder.import_kw[0] = 400.0
+    under(feeder, others_kw, large_farms_kw)
+    feeder._usual_kw = feeder.load_kw.copy()
+    feeder.worst_day_kw = others_kw + large_farms_kw if has_hourly_sum else None
+    feeder.change_owner().run(60)
+    return feeder
+
+
+def under(feeder, others_kw, large_farms_kw):
+    feeder.load_kw[:], feeder.load_kw[0] = others_kw / 19, large_farms_kw
+
+
+def alarms(feeder, seconds):
+    """Whether the alarm for an overload is on, after each 10 s."""
+    return [
+        bool(overload_alarm(feeder.status.constraints[0])) for _ in map(feeder.run, [10] * (seconds // 10))
+    ]
+
+
+@pytest.mark.parametrize("has_hourly_sum", [True, False])
+@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 370.0])
+@pytest.mark.parametrize("today", [0.9, 1.0, 1.05])
+def test_an_ordinary_day_beside_a_farm_under_its_floor_has_no_alarm_or_discharge(
+    today, large_farms_kw, has_hourly_sum
+):
+    feeder = beside_a_large_farm(880 - large_farms_kw, large_farms_kw, has_hourly_sum)
+    feeder.load_kw *= today
+    assert not any(alarms(feeder, 900) + alarms(feeder.change_owner(), 900))
+    assert min(feeder.charged_kw) == 0 and not feeder.live.measured(FIRST + 2).alarms
+
+
+@pytest.mark.parametrize("has_hourly_sum", [True, False])
+@pytest.mark.parametrize(
+    "last_week_kw", [(500.0, 25.0), (700.0, 0.0), (600.0, 300.0), (800.0, 370.0)], ids=str
+)
+def test_an_overload_within_the_floor_is_told_for_as_long_as_it_lasts_and_gets_discharge(
+    last_week_kw, has_hourly_sum
+):
+    feeder = beside_a_large_farm(*last_week_kw, has_hourly_sum)
+    under(feeder, 800.0, 370.0)
+    feeder.is_stalled[:] = True
+    assert all(alarms(feeder, 900)[8:] + alarms(feeder.change_owner(), 840)[1:])
+    feeder.is_stalled[:] = False
+    assert feeder.run(900)[120:].mean() < 1.06 and np.mean(feeder.charged_kw[-700:]) < -100
+
+
+def test_a_farm_that_was_busy_on_one_day_of_overload_does_not_excuse_the_next():
+    feeder = beside_a_large_farm(800.0, 370.0 / 7)
+    feeder.worst_day_kw = 1170.0
+    feeder.decide()
+    bounds = feeder.live.constraints[0].sums.bounds
+    bounds.highest_kw[0], feeder.is_stalled[:] = 370.0, True
+    under(feeder, 800.0, 370.0)
+    assert alarms(feeder, 90)[-1]
+
+
+@pytest.mark.parametrize("load", [1.04, 1.14])
+def test_an_overload_beside_a_farm_that_is_idle_as_usual_gets_just_the_discharge_that_it_needs(load):
+    feeder = beside_a_large_farm(930.0, 0.0)
+    under(feeder, load * CAP_KW, 0.0)
+    feeder.is_stalled[:] = True
+    assert alarms(feeder, 90)[-1]
+    feeder.is_stalled[:] = False
+    assert feeder.run(1650)[-900:].mean() == pytest.approx(0.985, abs=0.012)
+
+
+@pytest.mark.parametrize("large_farms_kw", [100.0, 275.0])
+def test_an_overload_whose_sum_is_as_on_an_ordinary_day_stops_charging_and_is_never_under(large_farms_kw):
+    """The farm has started up within its floor, which no sum shows."""
+    feeder = beside_a_large_farm(930.0, 0.0)
+    under(feeder, 930.0, large_farms_kw)
+    feeder.run(1750)
+    (status,) = feeder.status.constraints
+    assert status.verdict == feeder.live.intervals[FIRST + 1].verdict == "may_be_over"
+    assert max(feeder.charged_kw[900:]) <= 0 and "a large farm may draw less" in status.doubt
