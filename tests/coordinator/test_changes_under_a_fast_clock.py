@@ -14,9 +14,8 @@ from lowmere.core.protocol.caps import TemporaryCap, cap_in_force_kw
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import outlook_at
-from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
-from lowmere.replica.api.clock import check_clock_against_rounds
+from lowmere.replica.api.clock import TOLD_EVERY_S, check_clock_against_rounds
 from lowmere.replica.owner.status_records.progress import ClockNote, FeederProgress, ProgressRecorder
 from lowmere.replica.ownership.heartbeat import WrongClock
 from lowmere.store import layout
@@ -83,7 +82,7 @@ async def test_a_confirmation_from_before_the_jump_does_not_outweigh_the_farms(s
 async def test_a_confirmation_lasts_until_farms_have_told_their_time_again_however_short_the_rounds(scene):
     note(scene, ROSTER.feeder_id, False)
     scene.store.put(layout.SETTINGS, encode(replace(test_monitor.QUICK, round_s=60)))
-    scene.store.put(KEYS.orders, encode(Overrides(clock_confirmed_s=scene.clock.now_s() - RESYNC_S)))
+    scene.store.put(KEYS.orders, encode(Overrides(clock_confirmed_s=scene.clock.now_s() - TOLD_EVERY_S)))
     await check(scene)
 
 

@@ -109,14 +109,6 @@ async def test_only_a_relay_on_a_narrow_link_asks_farms_to_spread_their_pings(sc
     assert (scene.farms[0].of_kind(Pong)[-1].rest_s > PERIOD_S) == is_spread
 
 
-async def test_only_the_owner_answers_a_ping_that_dates_signals(scene):
-    scene.farms[0].say(Ping(None, 7.0))
-    await settle()
-    assert [(pong.echo_s, pong.fence) for pong in scene.farms[0].of_kind(Pong)] == [
-        (7, ownership(scene).fence)
-    ]
-
-
 async def test_farms_keep_their_connections_while_no_replica_has_a_quorum(scene, monkeypatch):
     monkeypatch.setattr("lowmere.replica.relay.process.LEAST_BEAT_S", 0)
     for worker in scene.workers.values():
@@ -202,15 +194,14 @@ async def test_a_second_controller_on_another_relay_replaces_the_first_which_is_
     assert FARMS[0] in ownership(scene).connections
 
 
-@pytest.mark.parametrize("boot", [bytes(8), b""], ids=["by datagram", "in its session"])
-async def test_a_full_link_holds_up_no_tick_or_pong_and_loses_no_last_words(scene, monkeypatch, boot):
+async def test_a_full_link_holds_up_no_tick_or_pong_and_loses_no_last_words(scene, monkeypatch):
     monkeypatch.setattr(SendWindow, "_has_room", lambda _: False)
-    hello, last_words = Hello(workload.card(FARMS[0]), False, boot=boot), Rejected(0, "late")
+    hello, last_words = Hello(workload.card(FARMS[0]), False), Rejected(0, "late")
     monkeypatch.setattr("lowmere.replica.relay.send_window.LONG_BYTES", 0)
     farm = scene.connect("b", Farm(FARMS[0], first=encode(hello)))
     farm.say(Ping())
     await settle()
-    assert farm.of_kind(Pong) and farm.is_in == (not boot)
+    assert farm.of_kind(Pong) and not farm.is_in
     (connection := ownership(scene).connections[FARMS[0]]).reject(last_words)
     connection.close()
     await settle()
@@ -225,10 +216,9 @@ async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
     assert not farm.is_open and all(other.is_in for other in scene.farms[1:])
 
 
-@pytest.mark.parametrize("ping", [Ping(1.0, uptime_s=1.0), Ping(1.0)])
-async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch, ping):
+async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
     monkeypatch.setattr(ClockCheck, "heard", lambda *_: 1 / 0)
-    scene.farms[0].say(ping)
+    scene.farms[0].say(Ping(1.0))
     await settle()
     scene.farms[3].say(Ack(0, 0))  # A ping that only tells the time waits, and shares this one's batch.
     await settle()

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.site import Battery
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.messages import Pong, Signal, SignedOutcome, to_farm
 from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.fence_reader import LEASE_S, RENEW_S
@@ -18,7 +19,7 @@ from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.layout import FeederKeys
-from tests.coordinator.attending import attend
+from tests.coordinator.attending import RELAY, attend, farm_datagrams
 from tests.protocol.world import REPLICA, SETTINGS, TARIFF, World
 from tests.schedules.etcd import Etcd
 from tests.schedules.loop import JumpingLoop
@@ -35,15 +36,28 @@ class Farm:
 
     def __init__(self, scene, site_id):
         self.site_id, self.heard, self.inbox, self._scene = site_id, [], asyncio.Queue(), scene
+        self.datagrams = farm_datagrams(REPLICA.cluster_key, site_id, len(scene.tasks).to_bytes(8))
+        self.datagrams.connected(scene.uptime_s(), RELAY)
+
+    async def keep_knocking(self):
+        while True:
+            self.datagrams.report(self._scene.uptime_s(), b"", is_kept=False)
+            for _, data in self.datagrams.outbox():
+                self.inbox.put_nowait(Sealed(data))
+            await asyncio.sleep(5)
 
     async def receive(self):
         return await self.inbox.get()
 
     def write(self, framed):
         message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
+        if isinstance(message, Sealed):
+            reply = self.datagrams.received(self._scene.uptime_s(), message.data)
+            self.heard += [each for each in (reply.messages if reply else ()) if each not in self.heard[-2:]]
+            return
         self.heard.append(message)
         self._scene.world.round = SETTINGS.round_at(self._scene.now_s())
-        if not isinstance(message, Signal) and (reply := self._scene.world.tell(self.site_id, message)):
+        if reply := self._scene.world.tell(self.site_id, message):
             self.inbox.put_nowait(reply)
 
     def reject(self, answer):
@@ -114,7 +128,9 @@ class Scene(Etcd):
 
     def join(self, site_id):
         self.farms[site_id], card = Farm(self, site_id), self.world.identities[site_id].card
-        self.tasks.append(asyncio.create_task(attend(self.owner, self.farms[site_id], card)))
+        farm = self.farms[site_id]
+        attending = attend(self.owner, farm, card, boot=farm.datagrams.boot)
+        self.tasks += map(asyncio.create_task, (attending, farm.keep_knocking()))
 
     def read_meter(self):
         for meter_id in "main", "second":
@@ -184,13 +200,13 @@ async def test_a_feeder_with_fewer_than_two_meters_takes_no_meters_reading(scene
 async def test_a_farm_that_joins_gets_no_signal_that_did_not_count_on_it_and_a_pong_to_date_the_next(scene):
     await scene.meter(2)  # into the gap between two signals
     scene.join(ONE)
-    scene.farms[ONE].inbox.put_nowait(Ping(None, 77.0))
     await asyncio.sleep(0.01)
-    *before, pong = scene.farms[ONE].heard
-    assert any(isinstance(each, SignedOutcome) for each in before) and not scene.farms[ONE].signals()
-    assert pong == Pong(77.0, scene.owner.fence, pytest.approx(scene.uptime_s(), abs=0.02))
-    await scene.meter(10)
-    assert scene.farms[ONE].signals()
+    farm, joined_s = scene.farms[ONE], scene.uptime_s()
+    assert any(isinstance(each, SignedOutcome) for each in farm.heard) and not farm.signals()
+    await scene.meter(40)
+    pong = next(each for each in farm.heard if isinstance(each, Pong))
+    assert pong == Pong(pong.echo_s, scene.owner.fence, pytest.approx(pong.echo_s, abs=0.02))
+    assert farm.signals(joined_s) == farm.signals() != []
 
 
 @in_virtual_time

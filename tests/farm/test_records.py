@@ -259,7 +259,7 @@ async def test_power_cuts_between_any_writes_leave_each_sample_and_guess_in_the_
 
 async def test_a_ping_is_listed_once_after_a_power_cut_and_after_each_start(tmp_path):
     rig = await booted(tmp_path)
-    assert await BufferedWriter(rig.logbook, rig).note_sent("host:1", Ping(0.0, 0.0))
+    assert await BufferedWriter(rig.logbook, rig).note_sent("host:1", Ping(0.0))
     for _ in range(3):
         assert [each.kind for each in summarise_farm(rig.config, rig.time_s, None).sent] == ["Ping"]
         await rig.boot()

@@ -17,9 +17,9 @@ from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.live.decide import PAUSE_S
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import Malformed, decode, encode
-from lowmere.core.protocol.messages import Ping, Pong, Signal, to_farm
+from lowmere.core.protocol.messages import Pong, Signal, to_farm
 from lowmere.core.protocol.outcome import sign
-from lowmere.core.protocol.signal import LIFE_S, RESYNC_S, sign_signal, signal_of
+from lowmere.core.protocol.signal import LIFE_S, sign_signal, signal_of
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.farm.summary import FarmSummary
 from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig
@@ -65,12 +65,11 @@ def signed(rig, key=KEY, feeder_id="feeder", fence=FENCE, age_s=0.0, binding=Non
     )
 
 
-def hear(rig, signal, ping_s=0.0):
-    """Answers the farm's ping, if it sends one, as an owner would after `ping_s`. Returns that ping."""
-    if ping := rig.program.round_client.hear(signal):
-        rig.time_s += ping_s
-        assert not rig.program.round_client.hear(Pong(ping.uptime_s, FENCE, rig.time_s + OWNER_AHEAD_S))
-    return ping
+def hear(rig, signal, trip_s=0.0):
+    """Gives the farm a signal, in reply to a datagram that took `trip_s` to reach the owner."""
+    sent_s, rig.time_s = rig.time_s, rig.time_s + trip_s
+    assert not rig.program.round_client.hear(Pong(sent_s, FENCE, rig.time_s + OWNER_AHEAD_S))
+    return rig.program.round_client.hear(signal)
 
 
 async def limit(rig):
@@ -218,17 +217,8 @@ async def test_a_signal_wakes_the_live_loop(rig, monkeypatch):
     assert rig.battery_kw == pytest.approx(-0.2 * SITE.battery.kw, abs=0.1)
 
 
-async def test_signals_are_answered_only_by_a_ping_every_ten_minutes(rig):
-    replies = []
-    for _ in range(720):
-        rig.time_s += 5
-        replies.append(hear(rig, signed(rig)))
-    pings = [each for each in replies if each]
-    assert len(pings) == 3600 / RESYNC_S and all(isinstance(each, Ping) for each in pings)
-
-
-async def test_one_slow_ping_does_not_keep_later_signals_from_counting(rig):
-    hear(rig, signed(rig), ping_s=LIFE_S + 5)
+async def test_one_slow_trip_does_not_keep_later_signals_from_counting(rig):
+    hear(rig, signed(rig), trip_s=LIFE_S + 5)
     for _ in range(2):
         rig.time_s += 5
         hear(rig, signed(rig))

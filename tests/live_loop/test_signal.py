@@ -9,7 +9,7 @@ from lowmere.core.live.interface import Decision
 from lowmere.core.live.ledger import GRANT_LIFE_S
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.messages import Pong, to_farm
-from lowmere.core.protocol.signal import COMMAND_LIFE_S, RESYNC_S, SignalReceiver, sign_signal, signal_of
+from lowmere.core.protocol.signal import COMMAND_LIFE_S, SignalReceiver, sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import WHOLE
 from tests.live_loop.feeder_model import BOTH, FeederModel, decided
 
@@ -72,9 +72,9 @@ def test_a_replay_neither_renews_a_signal_nor_undoes_a_later_one_even_after_a_fa
 def test_a_new_owner_counts_once_it_has_answered_a_ping_and_the_last_one_then_does_not(farm):
     farm.heard(100, signal(100))
     farm.heard(102, signal(102, FENCE + 1, cut=1.0))
-    assert farm.needs_sync(102) and farm.held.issued_s == 100
+    assert farm.held.issued_s == 100
     farm.synchronised(Pong(102.0, FENCE + 1, 102 + AHEAD_S))
-    assert not farm.needs_sync(103) and farm.held.cut == 1
+    assert farm.held.cut == 1
     farm.heard(104, signal(104, increment=1.0))
     assert farm.held.cut == 1
 
@@ -97,10 +97,7 @@ def test_a_replay_does_not_undo_a_cut_after_a_visit_to_another_owner(farm):
     assert (farm.held.issued_s, farm.held.cut) == (111, 1)
 
 
-def test_a_farm_pings_again_before_the_clocks_can_drift_and_only_while_signals_come(farm):
-    assert not farm.needs_sync(RESYNC_S + 1)
-    farm.heard(RESYNC_S + 1, signal(RESYNC_S + 1))
-    assert farm.needs_sync(RESYNC_S + 2)
+def test_a_signal_is_not_dated_by_a_trip_so_old_that_the_clocks_may_have_drifted(farm):
     farm.heard(86_400, signal(86_400))
     assert not farm.held.is_fresh(86_400)
 

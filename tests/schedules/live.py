@@ -1,7 +1,7 @@
 """One seed's run of the live loop: five minutes around the start of a round, at the wall clock's pace.
 
 The feeder has two meters, or none. Batteries take all that they are granted, and the draw is theirs and the
-farms' loads. Every owner, and every boot of a farm, has an uptime of its own, so only a pong dates a signal.
+farms' loads. Every owner, and every boot of a farm, has an uptime of its own, so only a reply dates a signal.
 """
 
 import asyncio
@@ -14,15 +14,26 @@ import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from lowmere.client.ticks import KNOCK_AFTER_S
 from lowmere.core.control.planner import BatteryParams, Targets
 from lowmere.core.control.step import Bounds, StepInputs
 from lowmere.core.grid.samples import DeviceSample
 from lowmere.core.protocol.codec import Malformed, encode
+from lowmere.core.protocol.datagrams.messages import Arrival, Replies, Sealed
+from lowmere.core.protocol.datagrams.retries import Path
+from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES
 from lowmere.core.protocol.farm.local import ActiveLimits
 from lowmere.core.protocol.farm.machine import Clocks
 from lowmere.core.protocol.live_sum.keeping import entry_in
-from lowmere.core.protocol.live_sum.messages import EntryAnswer, EntryPiece, LiveFromFarm, LiveToFarm, Ready
-from lowmere.core.protocol.messages import Ping, Pong, Signal, ToFarm
+from lowmere.core.protocol.live_sum.messages import (
+    EntryAnswer,
+    EntryPiece,
+    LiveFromFarm,
+    LiveToFarm,
+    Ready,
+    TickReport,
+)
+from lowmere.core.protocol.messages import Pong, Signal, ToFarm, to_farm
 from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.core.secagg.field import P
 from lowmere.core.secagg.live.shares import Entry
@@ -30,6 +41,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.core.secagg.masks import Refusal
 from lowmere.store import layout
 from lowmere.store.credentials import MeterEnrolment
+from tests.coordinator.attending import RELAY, farm_datagrams
 from tests.schedules import workload
 from tests.schedules.faults import BLOWS, CHANCES, Faults
 from tests.schedules.history import (
@@ -40,6 +52,7 @@ from tests.schedules.history import (
     FaultsStopped,
     LoadRose,
     MeterRead,
+    OwnerSaid,
     Sampled,
     Started,
 )
@@ -95,7 +108,13 @@ class LiveOwnership(Ownership):
         token = _ownership.set(self)
         super().__init__(schedule, fence, clock)
         self.owner.is_upgraded = True
+        self.owner.datagrams.on_traffic = self._overhear
         _ownership.reset(token)
+
+    def _overhear(self, relay: str, traffic: list[Arrival] | Replies) -> None:
+        for header, _ in traffic.requests if isinstance(traffic, Replies) and traffic.payload else ():
+            site_id = self.owner.datagrams.routes.site_of(header)
+            self._schedule.record(OwnerSaid(self.fence, site_id, to_farm(traffic.payload), None))
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """A paused owner finds the reading in its socket when it wakes."""
@@ -106,7 +125,7 @@ class LiveOwnership(Ownership):
 
 
 class LiveFarm(Farm):
-    """Also has a battery, and does what `RoundClient` does with signals, pongs and the live sum."""
+    """Also has a battery, and does what `RoundClient` does with datagrams. They go over its connection."""
 
     _schedule: "LiveSchedule"
 
@@ -122,20 +141,28 @@ class LiveFarm(Farm):
         return bool(self._machine.battery.fresh_signal(self._clock.uptime_s()))
 
     def hear(self, connection: Connection, message: ToFarm) -> None:
-        if not isinstance(message, Signal | Pong | LiveToFarm):
+        if isinstance(message, Sealed):
+            reply = connection is self._connection and self._datagrams.received(
+                self._clock.uptime_s(), message.data
+            )
+            for each in reply.messages if reply else ():
+                self.hear(connection, each)
+            self._send_datagrams()
+            self._is_retimed.set()
+        elif not isinstance(message, Signal | Pong | LiveToFarm):
             super().hear(connection, message)
         elif connection is not self._connection:
             return
         elif isinstance(message, LiveToFarm):
             if reply := self._answer(message):
-                connection.send(reply)
+                self._send(connection, reply)
             self._is_retimed.set()
             if isinstance(reply, EntryAnswer) and self._faults.strikes("keeper is asked too much"):
                 self._pry(message)
         else:
             self._schedule.record(FarmHeard(self.site_id, message))
             held = self._machine.battery.signal.held
-            self._take(connection, message)
+            self._take(message)
             if self._machine.battery.signal.held != held:
                 self._machine.note_pause()
                 if save := self._machine.trust.unsaved:
@@ -162,17 +189,38 @@ class LiveFarm(Farm):
         )
 
     async def keep_repeating(self) -> None:
-        """Send each report when it is due."""
+        """Send each report, knock and retry when it is due."""
         while True:
-            wait_s = self._machine.live.report_due_s - self._clock.uptime_s()
+            due_s = min(self._machine.live.report_due_s, self._knock_s, self._datagrams.retries.due_s)
             self._is_retimed.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(min(wait_s + 1e-6, TICK_S)):
+                async with asyncio.timeout(due_s - self._clock.uptime_s() + 1e-6):
                     await self._is_retimed.wait()
-            if (report := self._machine.live.due_report(self._clock.uptime_s())) and self._connection:
+            if report := self._machine.live.due_report(uptime_s := self._clock.uptime_s()):
                 self._faults.struck["reports sent unasked"] += 1
                 self._schedule.record(FarmSaid(self.site_id, report))
-                self._connection.send(report)
+                self._send(self._connection, report)
+            elif uptime_s >= self._knock_s:
+                self._datagrams.report(uptime_s, b"", is_kept=False)
+                self._knock_s = uptime_s + TICK_S
+            self._datagrams.retry(uptime_s)
+            self._send_datagrams()
+
+    def _send(self, connection: Connection, message: LiveFromFarm) -> None:
+        uptime_s = self._clock.uptime_s()
+        if isinstance(message, TickReport):
+            self._datagrams.report(uptime_s, encode(message), is_kept=bool(message.shares))
+            self._knock_s = uptime_s + KNOCK_AFTER_S
+        elif isinstance(message, EntryAnswer):
+            self._datagrams.answer(uptime_s, Path(RELAY, is_tls=True), encode(message))
+        else:
+            connection.send(message)
+        self._send_datagrams()
+
+    def _send_datagrams(self) -> None:
+        for path, data in self._datagrams.outbox():
+            if path.is_tls and self._connection:
+                self._connection.send(Sealed(data))
 
     def _answer(self, message: LiveToFarm) -> LiveFromFarm | None:
         self._schedule.record(FarmHeard(self.site_id, message))
@@ -193,21 +241,23 @@ class LiveFarm(Farm):
             entry = Entry.of(tick, numbers[:count], ages[:count].astype(np.uint8), ciphers[:count])
             self._answer(EntryPiece(asked.epoch, tick, 0, 1, msgpack.encode(entry)))
 
-    def _take(self, connection: Connection, message: Signal | Pong) -> None:
+    def _take(self, message: Signal | Pong) -> None:
         receiver, uptime_s = self._machine.battery.signal, self._clock.uptime_s()
         if isinstance(message, Pong):
             receiver.synchronised(message)
             return
-        try:
+        with suppress(Malformed):
             receiver.heard(uptime_s, message)
-        except Malformed:
-            return
-        if receiver.needs_sync(uptime_s):
-            connection.send(Ping(uptime_s=uptime_s))
+
+    def _boot_name(self) -> bytes:
+        return self._datagrams.boot
 
     def _boot(self) -> None:
         self._clock = NodeClock(self._schedule.clock, self._schedule.rng)
-        self.battery_kw = 0.0
+        self.battery_kw, self._knock_s = 0.0, self._clock.uptime_s()
+        boot = self._schedule.rng.randbytes(BOOT_BYTES)
+        self._datagrams = farm_datagrams(workload.REPLICAS[0].cluster_key, self.site_id, boot)
+        self._is_retimed.set()
         super()._boot()
         self._schedule.record(Started(self.site_id, self._clock.uptime_s()))
         live, self._machine.battery._step_inputs = self._machine.live, self._hungry
@@ -226,6 +276,8 @@ class LiveFarm(Farm):
         return self._machine.live.ready()
 
     async def _be_attended(self, ownership: LiveOwnership, connection: Connection) -> None:
+        self._datagrams.connected(self._clock.uptime_s(), RELAY)
+        self._send_datagrams()
         _ownership.set(ownership)
         await asyncio.sleep(0)  # until the owner runs
         await super()._be_attended(ownership, connection)

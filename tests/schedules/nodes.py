@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.farm.machine import FarmMachine
 from lowmere.core.protocol.farm.state import Clocks, Saved, SiteReading
 from lowmere.core.protocol.live_sum.messages import Ready
@@ -141,9 +142,10 @@ class Connection:
     def write(self, framed: bytes) -> None:
         if not self._closed and self._ownership.survives():
             message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
-            self._schedule.record(
-                OwnerSaid(self._ownership.fence, self.site_id, message, self._cause(message))
-            )
+            if not isinstance(message, Sealed):
+                self._schedule.record(
+                    OwnerSaid(self._ownership.fence, self.site_id, message, self._cause(message))
+                )
             self._carry(self._farm.hear, self, message)
 
     def _cause(self, message: ToFarm) -> FromFarm | None:
@@ -291,8 +293,19 @@ class Farm:
     async def _be_attended(self, ownership: Ownership, connection: Connection) -> None:
         if ownership.alive and ownership.owner.machine:
             holder = connection.relay and connection.relay.holder
-            await attend(ownership.owner, connection, workload.card(self.site_id), self._ready(), holder)
+            await attend(
+                ownership.owner,
+                connection,
+                workload.card(self.site_id),
+                self._ready(),
+                holder,
+                self._boot_name(),
+            )
         connection.close()
+
+    def _boot_name(self) -> bytes:
+        """It sends no datagrams."""
+        return b""
 
     def _ready(self) -> Ready | None:
         """It takes no part in the live sum, whose 360 ticks a round only a live schedule has time for."""

@@ -284,9 +284,10 @@ def an_old_owner_keeps_signalling(is_held, lease):
     return True
 
 
-@around(SignalReceiver, "needs_sync", "RECOVERY: once the faults have ended", live=True)
-def a_farm_pings_only_its_first_owner(needs_sync, receiver, uptime_s):
-    return receiver._sync is None
+@around(SignalReceiver, "synchronised", "RECOVERY: once the faults have ended", live=True)
+def a_farm_dates_only_its_first_owner(synchronised, receiver, pong):
+    if receiver._sync is None:
+        synchronised(receiver, pong)
 
 
 @around(FeederLoop, "decisions", "TWO_METERS:", live=True)

@@ -78,9 +78,10 @@ WITHHOLDING = provocation(
 # Half of the farms hear a message after the run's last tick, and so record that tick.
 PINGING_LAST = provocation(
     "farm/round_client.py",
-    "return Ping(self._vouched_s(), uptime_s)",
+    "if receiver.held != was:",
     "if isinstance(message, Signal) and uptime_s % 3600 >= 3590 and int(self.card.site_id[-1]) % 2: "
-    "asyncio.ensure_future(self.link.send(Ping(self._vouched_s(), uptime_s)))",
+    "from lowmere.core.protocol.messages import Ping; "
+    "asyncio.ensure_future(self.link._connection.send(Ping()))",
 )
 FALSE_PADS = provocation(
     "core/protocol/live_sum/reporter.py",

@@ -96,11 +96,6 @@ class Session:
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
-    def offers_datagrams(self) -> bool:
-        """Whether the relay of the present connection takes datagrams."""
-        return bool(self._connection and self._connection.datagrams)
-
-    @property
     def is_slow(self) -> bool:
         """Whether the line or the replica seems too busy for work that can wait."""
         return self._limits.is_slow(_now_s())
@@ -112,7 +107,7 @@ class Session:
             self._report_is_due.set()
 
     async def send(self, message: messages.FromFarm) -> None:
-        """Send the owner a message that answers nothing. With no connection, it is dropped."""
+        """Send the owner a message outside the listener's turn. With no connection, it is dropped."""
         with contextlib.suppress(OSError):  # The listener hears of it too.
             if self._connection and self.owner:
                 await self._connection.send(message)
@@ -296,9 +291,9 @@ class Session:
                     self._take_welcome(address, message)
                 case _ if self.owner or isinstance(message, messages.NewRoundInputs):
                     reply = self._handler.hear(message)  # A new farm gets its prices before it can take part.
-            is_tick = isinstance(message, messages.Signal | Sealed)
+            is_tick = isinstance(message, Sealed)
             self._limits.heard(_now_s(), is_tick=is_tick, is_pong=isinstance(message, messages.Pong))
-            if isinstance(message, messages.Pong) and not message.fence:
+            if isinstance(message, messages.Pong):
                 self._limits.take_rest(message.rest_s, place=self._salt[0] / 256)
             if reply:
                 await connection.send(reply)

@@ -62,8 +62,8 @@ class TickClient:
 
     @property
     def boot(self) -> bytes:
-        """What a `Hello` says of the farm's datagrams: nothing, unless this connection's relay takes them."""
-        return self.machine.boot if self.is_running and self._session.offers_datagrams else b""
+        """What a `Hello` says of the farm's datagrams: nothing, unless it sends any."""
+        return self.machine.boot if self.is_running else b""
 
     @property
     def is_answered(self) -> bool:
@@ -75,15 +75,11 @@ class TickClient:
         """Whether ticks would go on if the TLS connection were lost."""
         return self.machine.retries.needs_no_connection(self._uptime_s())
 
-    def send(self, message: TickFromFarm, asked_by: Path | None = None) -> bool:
-        """Send a report or a keeper's answer. False if there is no way to, but over the session."""
-        if not (self.is_running and self.keys.by_address):
-            return False
-        if isinstance(message, EntryAnswer) and not asked_by:
-            return False
-        self._unsent.append((message, asked_by))
-        self._has_work.set()
-        return True
+    def send(self, message: TickFromFarm, asked_by: Path | None = None) -> None:
+        """Send a report; or a keeper's answer, by the path of its question."""
+        if self.is_running:
+            self._unsent.append((message, asked_by))
+            self._has_work.set()
 
     async def run(self) -> NoReturn:
         """Send what is due, until cancelled."""

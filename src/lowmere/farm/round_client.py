@@ -38,7 +38,6 @@ from lowmere.core.protocol.messages import (
     KeyChange,
     NewRoundInputs,
     Open,
-    Ping,
     Pong,
     Receipt,
     Rejected,
@@ -195,12 +194,12 @@ class RoundClient:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(wait_s):
                         await self._is_retimed.wait()
-                await self.repeat_if_due()
+                self.repeat_if_due()
 
-    async def repeat_if_due(self) -> None:
+    def repeat_if_due(self) -> None:
         """Send the live sum's report, if one is due."""
-        if report := self._for_session(self.machine.live.due_report(self._clock.uptime_s())):
-            await self.link.send(report)
+        if report := self.machine.live.due_report(self._clock.uptime_s()):
+            self.ticks.send(report)
 
     def hello(self) -> Hello:
         """The first message to an owner."""
@@ -224,7 +223,8 @@ class RoundClient:
             return self._answer_live_sum(message)
         match message:
             case Signal() | Pong():
-                return self._take_signal(message)
+                self._take_signal(message)
+                return None
             case Open():
                 self._note_open(message)
             case Receipt() if self._open and self._open.round == message.round:
@@ -283,8 +283,8 @@ class RoundClient:
         window_s = max((opened.seconds_left or 0.0) - BEFORE_DEADLINE_S, 0.0)
         return opened.next_round_s + window_s - self._clock.now_s()
 
-    def _take_signal(self, message: Signal | Pong) -> Ping | None:
-        """Wakes the control loop if there is a new signal. A pong gets no answer, so pings can't loop."""
+    def _take_signal(self, message: Signal | Pong) -> None:
+        """Wakes the control loop if there is a new signal."""
         receiver, uptime_s = self.machine.battery.signal, self._clock.uptime_s()
         was = receiver.held
         if isinstance(message, Pong):
@@ -296,29 +296,27 @@ class RoundClient:
                 if not self.signal_trouble:
                     log.error("ignoring live signals until one is valid: %s", error)
                 self.signal_trouble = str(error)
-                return None
+                return
             self.signal_trouble = ""
         if receiver.held != was:
             self.machine.note_pause()
             self.instructions.save_news()
             self.news.set()
-        must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
-        return Ping(self._vouched_s(), uptime_s) if must_ping else None
 
     def _answer_live_sum(self, message: LiveToFarm) -> LiveFromFarm | None:
         if isinstance(message, TickTiming):
             self._is_retimed.set()
         try:
-            return self._for_session(self.machine.live.received(self._clock.uptime_s(), message))
+            reply = self.machine.live.received(self._clock.uptime_s(), message)
         except Refusal as refusal:
             if str(refusal) != self._live_sum_refusal:
                 log.warning("not answering a %s of the live sum: %s", type(message).__name__, refusal)
             self._live_sum_refusal = str(refusal)
             return None
-
-    def _for_session(self, message: LiveFromFarm | None) -> LiveFromFarm | None:
-        """The message, unless it is a report that could be sent as a datagram."""
-        return None if isinstance(message, TickReport) and self.ticks.send(message) else message
+        if isinstance(reply, TickReport):
+            self.ticks.send(reply)
+            return None
+        return reply
 
     def _vouched_s(self) -> float:
         """The time that we tell an owner, which skips rounds on its farms' word.

@@ -17,7 +17,7 @@ from lowmere.runtime.clock import INTERVAL_S
 MESSAGE_MEANINGS = {
     "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
-    "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
+    "Ping": "'are you there?', and the time by its clock",
     "Update": "a step for each learned parameter, two scores, its hours of sun, and rounded peaks in kW",
     "MaskedShare": "its load, bids, plan and saving, masked so that only the feeder's sum can be read",
     "Sketch": "as a keeper, its part in checking other farms' proofs",

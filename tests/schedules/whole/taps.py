@@ -55,10 +55,10 @@ def _datagrams_overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]
             record(OwnerSaid(routes._fence, site_id, to_farm(payload), None))
         return is_sent
 
-    def report(ticks: TickClient, message: object, *path: object, report=TickClient.send) -> bool:
-        if is_sent := report(ticks, message, *path):
+    def report(ticks: TickClient, message: object, *path: object, report=TickClient.send) -> None:
+        if ticks.is_running:
             record(FarmSaid(PROCESS.get().machine.name, message))
-        return is_sent
+        report(ticks, message, *path)
 
     with patch.object(FarmRoutes, "_send", reply), patch.object(TickClient, "send", report):
         yield

@@ -13,10 +13,12 @@ from lowmere.client.connection import dialler
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
-from lowmere.core.protocol.messages import Hello, OwnerChanged, Ping, Pong
+from lowmere.core.protocol.datagrams.messages import REQUEST, STAMP_BYTES, Kind, Sealed
+from lowmere.core.protocol.datagrams.sealing import Sealer
+from lowmere.core.protocol.messages import Hello, OwnerChanged
 from lowmere.core.protocol.meter_messages import FeederReading
 from lowmere.core.protocol.signal import LIFE_S, sign_signal
-from lowmere.core.protocol.signal_messages import WHOLE, Signal
+from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.checker.signals import issued_s
@@ -85,12 +87,40 @@ class Scene:
     async def loyal_farm(self):
         """A farm's connection to the owner, which never looks for another."""
         world, config = self.world, read_farm_config(self.world.folder / FARM / "farm.toml")
-        hello = world.machines[FARM].processes["farm"].context.run(world.farms[FARM].round_client.hello)
+        client = world.farms[FARM].round_client
+        hello, datagrams = (
+            world.machines[FARM].processes["farm"].context.run(client.hello),
+            client.ticks.machine,
+        )
+
+        nonces = []
+
+        async def keep_knocking() -> None:
+            with contextlib.suppress(ConnectionError):
+                while True:
+                    nonces.append(datagrams._nonce())
+                    datagrams._counter += 1
+                    await wire.send(
+                        Sealed(sealer.seal_request(nonces[-1], REQUEST.pack(0, Kind.PASSED_ON, 0)))
+                    )
+                    await asyncio.sleep(2.5)
+
+        async def next_reply_s() -> float:
+            """The owner's uptime in its next reply."""
+            while True:
+                message = await wire.receive()
+                assert not isinstance(message, OwnerChanged)
+                for nonce in nonces if isinstance(message, Sealed) else ():
+                    if contents := sealer.open_reply(nonce, message.data):
+                        return int.from_bytes(contents[:STAMP_BYTES]) / STEPS_PER_S
+
         async with self.paused(FARM), dialler(config.tls.client())(self._relay) as wire:
             await wire.send(hello)
-            while not isinstance(await wire.receive(), Signal):
-                pass
-            yield wire
+            sealer, knocking = Sealer(wire.datagrams.key), asyncio.create_task(keep_knocking())
+            async with asyncio.timeout(60):
+                await next_reply_s()
+            yield wire, next_reply_s
+            knocking.cancel()
 
 
 def metered(visit, round_s: float = 3600, beat_s: float = 0.5) -> None:
@@ -158,7 +188,7 @@ def test_a_lone_owner_that_wakes_with_old_readings_releases_nothing_until_it_has
 
 def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_stayed():
     async def visit(scene: Scene) -> None:
-        async with scene.meter_socket() as send_reading, scene.loyal_farm() as wire:
+        async with scene.meter_socket() as send_reading, scene.loyal_farm() as (wire, _):
             async with scene.paused(scene.owner.name):
                 stopped_s = scene.now_s
                 await send_reading()
@@ -176,16 +206,13 @@ def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_stayed(
 
 def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it():
     async def visit(scene: Scene) -> None:
-        async with scene.loyal_farm() as wire, scene.paused(scene.owner.name, "etcd"):
-            cut_s, since, pong = scene.now_s, len(scene.world.history), Pong()
+        async with scene.loyal_farm() as (_, next_reply_s), scene.paused(scene.owner.name, "etcd"):
+            cut_s, since = scene.now_s, len(scene.world.history)
             async with asyncio.timeout(60):
-                while pong.uptime_s <= cut_s + LEASE_S + PERIOD_S:
-                    await asyncio.sleep(1)
-                    await wire.send(Ping(uptime_s=(asked_s := scene.now_s)))
-                    while not (isinstance(pong := await wire.receive(), Pong) and pong.echo_s == asked_s):
-                        pass
+                while await next_reply_s() <= cut_s + LEASE_S + PERIOD_S:
+                    pass
             said = [each.message for _, each in scene.world.history[since:] if isinstance(each, FarmSaid)]
-            assert pong.fence == scene.fence and not any(isinstance(each, Hello) for each in said)
+            assert not any(isinstance(each, Hello) for each in said)
             await scene.until_the_others_follow_a_new_owner()
         assert max(issued_s(each) for each in scene.signals() if each.fence == scene.fence) < cut_s + LEASE_S
 

@@ -106,16 +106,15 @@ class TryAnother(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Keeps the connection alive, and compares clocks. The relay answers, unless it has an `uptime_s`."""
+    """Keeps the connection alive, and compares clocks. The relay answers."""
 
     wall_s: float | None = None  # as in Hello, since a clock may be set later
-    uptime_s: float | None = None  # the farm's, to be echoed
 
 
 class Pong(Message, frozen=True):
-    """The answer to a ping. A farm dates live signals by the owner's: see signal.py."""
+    """A relay's answer to a ping. A farm makes one of each signal's datagram, to date it: see signal.py."""
 
-    echo_s: float | None = None  # the ping's `uptime_s`
+    echo_s: float | None = None  # the farm's uptime when it sent the request that the signal answers
     fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
     uptime_s: float = 0.0  # the owner's
     # A relay's has only this: the time that it asks each farm to leave between pings, up to a tick. Farms

@@ -1,8 +1,8 @@
 """The live signal's signature, and a farm's judgement of whether it holds a fresh one (P8).
 
 A farm's wall clock may be two minutes out, and a message may sit in a buffer for longer. So a signal is dated
-by its owner's uptime, and the farm maps that onto its own uptime with a ping: the owner read its clock no
-earlier than the ping was sent, so the farm can only take a signal for older than it is.
+by its owner's uptime, and the farm maps that onto its own uptime by its datagram: the owner read its clock
+no earlier than that was sent, so the farm can only take a signal for older than it is.
 """
 
 import math
@@ -22,9 +22,7 @@ from lowmere.core.protocol.replica_list import is_signed
 from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
 
 COMMAND_LIFE_S = 29.0  # from being issued, of a command that rests on it; a driver may round up by a second
-RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
-SYNC_LIFE_S = 3 * RESYNC_S
-SLOW_S = 5.0  # A signal that seems older than this on arrival may have been dated by a slow ping.
+SYNC_LIFE_S = 1800.0  # for which one `Pong` may date signals, since two machines' clocks drift apart
 _KNOWN_OWNERS = 32  # whose newest signals are remembered; far more than come and go in LIFE_S
 _COUNTED_SIGNALS = 16  # the most whose increments a grant still counts
 _PURPOSE = b"lowmere signal"
@@ -77,7 +75,6 @@ class SignalReceiver:
         self._sync: _Sync | None = None
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
         self._newest: dict[int, int] = {}  # by fence: when the last one that it heard was issued
-        self._seems_slow = False
         self._offsets_s: deque[float] = deque(maxlen=_COUNTED_SIGNALS)  # that dated this owner's last signals
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
@@ -99,26 +96,15 @@ class SignalReceiver:
         self._date()
 
     def synchronised(self, pong: Pong) -> None:
-        """Take the owner's answer to one of this boot's pings."""
+        """Take what a reply to one of this boot's datagrams shows of the owner's uptime."""
         if pong.echo_s is not None and math.isfinite(offset_s := pong.echo_s - pong.uptime_s):
             self._sync = _Sync(pong.fence, pong.echo_s, offset_s)
             self._date()
-            self._seems_slow = False
-
-    def needs_sync(self, uptime_s: float) -> bool:
-        """Whether signals are coming, and a ping is needed to date them."""
-        if self._undated:
-            return uptime_s < self._undated[0] + LIFE_S
-        if self._seems_slow:
-            return True
-        return (
-            self._sync is not None and self._sync.pinged_s + RESYNC_S < uptime_s < self.held.issued_s + LIFE_S
-        )
 
     def why_none(self, uptime_s: float) -> str:
         """Why it holds no fresh signal, for the farmer."""
         if self._undated and uptime_s < self._undated[0] + LIFE_S:
-            return "the live signal can't be dated until the owner answers a ping"
+            return "the live signal can't be dated by its owner's clock"
         if self.held == NO_SIGNAL:
             return "no live signal has come"
         return f"the last live signal lapsed {uptime_s - self.held.issued_s - LIFE_S:.0f} s ago"
@@ -130,17 +116,17 @@ class SignalReceiver:
         if signal.fence != sync.fence or heard_s > sync.pinged_s + SYNC_LIFE_S:
             return
         issued_s = min(signal.issued / STEPS_PER_S + sync.offset_s, heard_s)
-        self._undated, self._seems_slow = None, heard_s > issued_s + SLOW_S
+        self._undated = None
         if signal.fence < self._held_fence and issued_s + LIFE_S <= heard_s:
             return  # An old owner's lapsed signal must not borrow the date of its successor's.
         if signal.fence != self._held_fence:
             self._offsets_s.clear()
         self._held_fence, self.binding = signal.fence, signal.binding
         self._offsets_s.append(sync.offset_s)
-        # After a slower ping, earlier increments seem this much more recent than they are to the owner. The
+        # After a slower trip, earlier increments seem this much more recent than they are to the owner. The
         # time for which they count is cut to match.
         shift_s = max(self._offsets_s) - sync.offset_s
-        # A slower ping can date it before the last one. It must still count as the newer: it may be a cut.
+        # A slower trip can date it before the last one. It must still count as the newer: it may be a cut.
         is_misdated = issued_s <= self.held.issued_s
         self.held = HeardSignal(
             math.nextafter(self.held.issued_s, math.inf) if is_misdated else issued_s,

@@ -33,5 +33,4 @@ class Signal(Message, frozen=True, tag="S", omit_defaults=True):
     export: tuple[Part, Part, SignedPart] | None = None  # its cut, increment and shed, if it gives a lease
     signature: bytes = b""
     # The branch whose cap is the tightest on these farms' import, or "" for the feeder. It is only shown.
-    # It is None, and then not signed, on the earlier wire: farms of 0.6.0 could not check its signature.
     binding: Annotated[str, Meta(max_length=MAX_ID_BYTES)] | None = None

@@ -74,7 +74,7 @@ class FarmHost:
             case control.SendReports():
                 self._clock.set(message.now_s)
                 for farm in farms:
-                    await farm.round_client.repeat_if_due()
+                    farm.round_client.repeat_if_due()
                     await farm.round_client.ticks.send_due()
                 return control.RanStep(await self._counts.newly_sent())
             case control.RunStep():

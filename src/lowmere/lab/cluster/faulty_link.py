@@ -10,7 +10,7 @@ from typing import get_args
 from lowmere.client.connection import Connection, Connector
 from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.datagrams.sealing import header_of, hint_in, hint_of
-from lowmere.core.protocol.live_sum.messages import LiveToFarm, TickReport
+from lowmere.core.protocol.live_sum.messages import LiveToFarm
 from lowmere.core.protocol.messages import (
     FromFarm,
     Hello,
@@ -30,7 +30,7 @@ from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.runtime.clock import Clock
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
-_LIVE = Signal, *get_args(LiveToFarm)
+_LIVE = get_args(LiveToFarm)
 
 
 class _Session:
@@ -53,9 +53,7 @@ class _Counted:
         self.datagrams: deque[Sealed] = deque()  # likewise
 
     async def send(self, message: FromFarm) -> None:
-        is_for_relay = isinstance(message, MaskedShare) or (
-            isinstance(message, Ping) and message.uptime_s is None
-        )
+        is_for_relay = isinstance(message, MaskedShare | Ping)
         self.session.sent = 0 if isinstance(message, Hello) else self.session.sent + (not is_for_relay)
         await self._connection.send(message)
 
@@ -71,7 +69,7 @@ class _Counted:
         if isinstance(message, Sealed):
             self.session.received += hint_in(message.data) in self.session.requests.signals
         else:
-            self.session.received += not (isinstance(message, Pong) and not message.fence)
+            self.session.received += not isinstance(message, Pong)
         self.session.on_received()
         return message
 
@@ -162,8 +160,6 @@ class FaultyLink:
             return
         if isinstance(message, Hello):
             self._hello = message
-        if isinstance(message, TickReport) and self._is_away():
-            return
         if actual := self._faults.instead_of(message):
             await self._deliver(connection, actual)
         self._maybe_drop(message)
@@ -187,7 +183,7 @@ class FaultyLink:
                 connection.datagrams.extend(datagram for datagram, _ in arrived)
             elif not isinstance(message, _LIVE):
                 return message
-            elif self.lets_hear(message):
+            else:
                 connection.delayed.append(message)
 
     async def _receive(self, connection: _Counted) -> ToFarm:

@@ -117,8 +117,7 @@ class LiveFeeder:
         decisions = controller.decisions(now_s, is_linked) if is_due else ()
         for receiver, (recipients, decision) in zip(self._receivers, decisions, strict=False):
             receiver.take(now_s, signal_of(decision, 0, now_s))
-            if receiver.needs_sync(now_s):
-                receiver.synchronised(Pong(now_s, 0, now_s))
+            receiver.synchronised(Pong(now_s, 0, now_s))
             self._heard[recipients & self._can_hear[step]] = receiver.held
         if is_draw and summed and controller.meters_branch:
             self._compare(now_s, summed, readings, rows)

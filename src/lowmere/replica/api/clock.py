@@ -11,7 +11,6 @@ from lowmere.core.grid.time import MAX_SKEW_S
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.settings import Settings
-from lowmere.core.protocol.signal import RESYNC_S
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.overrides import FeederSelection, store_orders
 from lowmere.replica.api.replicas import offered_list
@@ -30,7 +29,8 @@ from lowmere.store.recovery_marker import first_unused_round, marker_in
 
 routes = Routes()
 # The operator's word outweighs the farms' until each has had to tell its time again.
-FRESH_S = RESYNC_S + 2 * MAX_SKEW_S
+TOLD_EVERY_S = 600.0  # at most, in its pings
+FRESH_S = TOLD_EVERY_S + 2 * MAX_SKEW_S
 _ADVICE = "set it right, or if it is right, run `lowmere confirm-clock`"
 
 

@@ -27,7 +27,7 @@ class Claims(Message, frozen=True):
     most_waiting: int = 0  # farms that a takeover may bring to its own relay
     replica_list: SignedReplicaList | None = None
     has_missed_a_beat: bool = False  # The store did not take its last heartbeat.
-    takes_datagrams: bool = False
+    takes_datagrams: bool = True  # Only a relay of 0.7.0 reads it.
     loading: frozenset[str] = frozenset()  # the feeders that it has taken, and has yet to load
 
 

@@ -8,7 +8,7 @@ from lowmere.core.protocol.codec import Malformed, encode, reader
 from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
-from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickToFarm
+from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickTiming, TickToFarm
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.replica.link.batches import Link
@@ -55,7 +55,7 @@ class DatagramLink:
             self._flush()
 
     def link(self, relay: str, link: Link) -> None:
-        """Serve farms through a relay that takes datagrams. Call it only once the feeder is claimed there."""
+        """Serve farms through a relay. Call it only once the feeder is claimed there."""
         if relay not in self._relays:
             self.follow_register()
             self._relays[relay] = link
@@ -117,22 +117,23 @@ class DatagramLink:
         return [self.routes.can_signal(now_s, site_id) for site_id in site_ids]
 
     def send(self, site_ids: list[str], message: TickToFarm) -> list[str]:
-        """Send a message in reply to these farms' last datagrams. Returns the farms that it did not go to.
+        """Send a message in reply to these farms' last datagrams. Returns those whose sessions must bring it.
 
-        Those have no route, or no timer. Nothing would ask again for a first timing that was lost.
+        That is only a timing, for a farm with no route or no timer: nothing would ask again if it were lost.
         """
         timed = (site_id for site_id in site_ids if site_id not in self._untimed)
         unreached = self.routes.send(self._clock.uptime_s(), timed, encode(message))
         self._flush()
-        return unreached + [site_id for site_id in site_ids if site_id in self._untimed]
+        untimed = [site_id for site_id in site_ids if site_id in self._untimed]
+        return unreached + untimed if isinstance(message, TickTiming) else []
 
-    def signal(self, signals: list[tuple[list[str], Signal]]) -> list[tuple[list[str], Signal]]:
-        """As `send`, for all the signals of one decision. Every other farm is told that there is none."""
+    def signal(self, signals: list[tuple[list[str], Signal]]) -> None:
+        """Send all the signals of one decision. Every other farm is told that there is none."""
         now_s = self._clock.uptime_s()
-        unreached = [(self.routes.signal(now_s, site_ids, signal), signal) for site_ids, signal in signals]
+        for site_ids, signal in signals:
+            self.routes.signal(now_s, site_ids, signal)
         self.routes.end_signals(now_s)
         self._flush()
-        return unreached
 
     def _sites_by_name(self, register: Register) -> dict[bytes, str]:
         sites = {}

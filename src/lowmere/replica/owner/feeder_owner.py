@@ -21,7 +21,6 @@ from lowmere.core.protocol.messages import (
     Hello,
     Open,
     Ping,
-    Pong,
     Rejected,
     Renew,
     SiteConfigAck,
@@ -149,7 +148,7 @@ class Owner:
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.live_loop.inherit(self._clock.now_s(), last.loop)
             lease = Lease(self._fences, self.feeder_id, self.fence, self.clock_check.read)
-            parts = self.live_loop, lease, self._clock, self.connections, self.datagrams
+            parts = self.live_loop, lease, self._clock, self.datagrams
             self.signals = signals = SignalSender(self.feeder_id, self.fence, self._own.key, *parts)
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._driver.count_at_takeover(machine, head))
@@ -233,8 +232,6 @@ class Owner:
         match message:
             case Ping():
                 self.clock_check.heard(site_id, message.wall_s)
-                if message.uptime_s is not None:  # The relay has answered any other.
-                    connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
                 return
             case Ack():
                 self.acknowledged[site_id] = message.round

@@ -5,12 +5,11 @@ What a round says is stored first, so the fence stops an old owner. The live sig
 this instead. It is no etcd lease: nothing waits for it to end, and a new owner may start while it runs.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from itertools import compress
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.live.checking_meters import Answer
@@ -18,8 +17,6 @@ from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.signal import sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
-from lowmere.replica.link.gateway import frame
-from lowmere.replica.link.peer import Peer
 from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.owner.fence_reader import LEASE_S, FenceReader, Follower
 from lowmere.replica.ownership.clock_guard import ClockReading
@@ -81,12 +78,11 @@ class SignalSender:
         live_loop: FeederLoop,
         lease: Lease,
         clock: Clock,
-        connections: Mapping[str, Peer],
         datagrams: DatagramLink,
     ) -> None:
         self._datagrams = datagrams
         self._feeder_id, self._fence, self._key = feeder_id, fence, key
-        self._live_loop, self._lease, self._clock, self._connections = live_loop, lease, clock, connections
+        self._live_loop, self._lease, self._clock = live_loop, lease, clock
         self.last: Signal | None = None  # that it sent
         self._awaits_lease = False
         self._is_timed = True  # as the last live sum was
@@ -124,14 +120,13 @@ class SignalSender:
         self._live_loop.read_excess(self._clock.now_s(), answer, meter_id)
 
     def tick(self) -> None:
-        """Sign each next signal once, and write it to the farms that it counts on. It needs the lease."""
+        """Sign each next signal once, and send it to the farms that it counts on. It needs the lease."""
         # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
         uptime_s, now_s, site_ids = self._clock.uptime_s(), self._clock.now_s(), self._live_loop.site_ids
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
-        connected = np.fromiter(map(self._connections.__contains__, site_ids), bool, len(site_ids))
-        connected |= np.array(self._datagrams.reached(site_ids), bool)
+        connected = np.array(self._datagrams.reached(site_ids), bool)
         signals = []
         for recipients, decision in self._live_loop.decisions(now_s, connected):
             if not (self._is_timed or self._live_loop.is_metered):
@@ -139,16 +134,8 @@ class SignalSender:
             unsigned = signal_of(decision, self._fence, uptime_s, binding_branch(self._live_loop, recipients))
             self.last = sign_signal(self._feeder_id, unsigned, self._key)
             signals.append((list(compress(site_ids, recipients.tolist())), self.last))
-        for unreached, signal in self._datagrams.signal(signals) if signals else ():
-            self._write_to_sessions(unreached, signal)
-
-    def _write_to_sessions(self, site_ids: list[str], signal: Signal) -> None:
-        """The earlier wire, for farms that send no datagrams. They date a signal by a ping."""
-        if not site_ids:
-            return
-        framed = frame(sign_signal(self._feeder_id, replace(signal, binding=None), self._key))
-        for connection in filter(None, map(self._connections.get, site_ids)):
-            connection.write(framed)
+        if signals:
+            self._datagrams.signal(signals)
 
     def _send_missed_tick(self) -> None:
         if self._awaits_lease:

@@ -42,7 +42,6 @@ class Client:
     worker: LinkedWorker | None = None  # with which it has a session
     session: int = 0
     sums: RelaySums | None = None  # once the owner has admitted it; until then it may be an impostor
-    sends_datagrams: bool = False  # by its last `Hello`
 
 
 @dataclass(eq=False)

@@ -179,7 +179,7 @@ class Relay:
         match first := read_greeting(data, socket.site_id, self._enrolment_key):
             case Hello():
                 farm.feeder = feeder = self._feeder(first.card.feeder_id)
-                feeder.farms[farm], farm.sends_datagrams = None, bool(first.boot)
+                feeder.farms[farm] = None
                 self._introduce(farm, feeder, data)
                 return first.card
             case Renew() if worker := self._workers.get(self._place):
@@ -217,8 +217,7 @@ class Relay:
         """Between sessions a message is dropped, as on a broken connection. The next owner asks again."""
         message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
-        only_tells_time = False
-        if isinstance(message, Ping) and (only_tells_time := message.uptime_s is None):
+        if isinstance(message, Ping):
             farm.socket.write(self._pong)
             if message.wall_s is None:
                 return
@@ -227,10 +226,11 @@ class Relay:
         elif farm.sums and isinstance(message, MaskedShare):
             farm.sums.from_farm(farm.socket.site_id, message)
         elif farm.worker:
-            farm.worker.link.send(wire.Forward(farm.session, data), _size(data), can_wait=only_tells_time)
+            farm.worker.link.send(
+                wire.Forward(farm.session, data), _size(data), can_wait=isinstance(message, Ping)
+            )
         elif isinstance(message, Hello) and isinstance(data, bytes):
             if message.card == card:
-                farm.sends_datagrams = bool(message.boot)
                 self._introduce(farm, feeder, data)
             else:  # Only the first card was verified, and new keys need a new connection.
                 self._hang_up(farm)
@@ -338,8 +338,7 @@ class Relay:
                 client.socket.admit()
                 if (feeder := client.feeder) and feeder.owner:
                     client.sums = worker.sums[feeder.feeder_id, feeder.owner[1]]
-                    by_udp = client.sends_datagrams and bool(worker.claims and worker.claims.takes_datagrams)
-                    worker.watch.add(client.session, client.socket, sends_datagrams=by_udp)
+                    worker.watch.add(client.session, client.socket)
             case wire.ForRelay() if sums := worker.sums.get((message.feeder_id, message.fence)):
                 sums.from_owner(message.message)
             case wire.HangUp() if client := worker.clients.get(message.session):
@@ -354,9 +353,9 @@ class Relay:
                 self._take_claims(worker, message)
 
     def _write(self, client: Client, framed: bytes) -> None:
-        if client.feeder and client.sends_datagrams:
+        if client.feeder:
             self._window.write(client.socket, client.feeder.feeder_id, framed)
-        else:  # Its ticks come in its session, so nothing there may wait.
+        else:
             client.socket.write(framed)
 
     def _take_claims(self, worker: LinkedWorker, claims: wire.Claims) -> None:
@@ -378,9 +377,8 @@ class Relay:
         if place == self._place:  # Another's word would outlast its revocation.
             self._beat_s, self._most_waiting = claims.beat_s, claims.most_waiting or self._most_waiting
         self.datagrams.keep_only(worker.link, claims.fences)
-        if is_first and claims.takes_datagrams:
-            worker.link.send(OffersDatagrams())
         if is_first:
+            worker.link.send(OffersDatagrams())
             worker.link.patience = self._patience.setdefault(place, worker.link.patience)
             if earlier := self._workers.pop(place, None):
                 self._lose(earlier)

@@ -350,7 +350,6 @@ class Worker:
             waiting,
             self._own.replica_list,
             self._has_missed_a_beat,
-            takes_datagrams=True,
             loading=frozenset(owner.feeder_id for owner in self.owners() if not owner.loaded.is_set()),
         )
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.datagrams.messages import Arrivals, OffersDatagrams
+from lowmere.core.protocol.datagrams.messages import Arrivals
 from lowmere.core.protocol.messages import Rejected
 from lowmere.core.protocol.relay.messages import ToRelay
 from lowmere.replica.config import ReplicaConfig
@@ -82,7 +82,6 @@ class _LinkedRelay:
     sessions: dict[int, RelayedSession] = field(default_factory=dict)
     silent: frozenset[int] = frozenset()  # sessions
     lost: frozenset[WorkerId] = frozenset()
-    offers_datagrams: bool = False
 
     def is_from_meter(self, message: wire.LinkMessage) -> bool:
         """Whether it begins a meter's session, or is part of one."""
@@ -138,7 +137,6 @@ class RelayLinks:
             relay.link.beat_s = claims.beat_s
             relay.link.send(claims)
             self._introduce(relay, taken)
-            self._link_datagrams(relay, taken)
             for number, session in list(relay.sessions.items()) if has_left_any else ():
                 if self._is_outdated(session):
                     relay.sessions.pop(number).end()
@@ -205,7 +203,9 @@ class RelayLinks:
 
     def _introduce(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
         for owner in filter(None, map(self._owner_of, feeder_ids)):
+            self.on_owner()
             owner.relay_linked(ShareHolder(relay.name, partial(self._ask, relay)))
+            owner.datagrams.link(relay.name, relay.link)
 
     def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
         match message:
@@ -215,9 +215,6 @@ class RelayLinks:
                 self._take_sums(relay, message)
             case Arrivals() if not self._is_outdated(message):
                 self._take_arrivals(relay, message)
-            case OffersDatagrams():
-                relay.offers_datagrams = True
-                self._link_datagrams(relay, self._claims.fences)
             case wire.Attach() if not self._is_outdated(message):
                 holder = ShareHolder(relay.name, partial(self._ask, relay))
                 relay.sessions[message.session] = begun = RelayedSession(
@@ -247,11 +244,6 @@ class RelayLinks:
                 owner.from_relay(relay.name, message)
             except Exception:  # The link carries other feeders too.
                 log.exception("passing over a message from relay %s", relay.name, extra=owner.fields)
-
-    def _link_datagrams(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
-        for owner in filter(None, map(self._owner_of, feeder_ids)) if relay.offers_datagrams else ():
-            self.on_owner()
-            owner.datagrams.link(relay.name, relay.link)
 
     def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:
         if (owner := self._owner_of(batch.feeder_id)) and not owner.datagrams.is_shed:

@@ -134,7 +134,7 @@ class RelayedSession:
 
     def _pass_on(self, listener: Listener, data: bytes | Rejected) -> None:
         message = read_message(data)
-        self.received += not (isinstance(message, Ping) and message.uptime_s is None)  # as the farm counts
+        self.received += not isinstance(message, Ping)  # as the farm counts
         self.on_received()
         try:
             listener.received(self, message)

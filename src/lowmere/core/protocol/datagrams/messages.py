@@ -61,7 +61,7 @@ class Arrival(Struct, frozen=True, array_like=True, gc=False):
 
 
 class OffersDatagrams(Message, frozen=True):
-    """A relay's answer to a worker whose claims say that it takes datagrams."""
+    """A relay's answer to a worker's first claims. Only a worker of 0.7.0 waits for it."""
 
 
 class FarmNames(Message, frozen=True):

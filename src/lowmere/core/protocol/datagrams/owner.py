@@ -136,16 +136,14 @@ class FarmRoutes:
         """Send these farms a payload that is no signal. Returns those that have no route."""
         return [each for each in site_ids if not self._send(now_s, each, payload, is_signal=False)]
 
-    def signal(self, now_s: float, site_ids: Iterable[str], signal: Signal) -> list[str]:
-        """Send these farms a signal. Returns those that have no route. Call `end_signals` after the last."""
-        signalled, unreached = _Signalled(now_s, receipt_of(signal), encode(signal)), []
+    def signal(self, now_s: float, site_ids: Iterable[str], signal: Signal) -> None:
+        """Send these farms a signal. Call `end_signals` after the last."""
+        signalled = _Signalled(now_s, receipt_of(signal), encode(signal))
         for site_id in site_ids:
             if self.can_signal(now_s, site_id):
                 self._farms[site_id].signalled = signalled
                 self._unanswered.pop(site_id, None)
-            if not self._send(now_s, site_id, signalled.payload, is_signal=True):
-                unreached.append(site_id)
-        return unreached
+                self._send(now_s, site_id, signalled.payload, is_signal=True)
 
     def end_signals(self, now_s: float) -> None:
         """Tell the farms that got none of these signals that they were heard, so that they don't retry."""
