@@ -106,6 +106,7 @@ async def test_new_meters_are_read_at_once(scene, metered):  # noqa: F811
 
 @in_virtual_time
 async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(scene):  # noqa: F811
+    scene.farms[ONE].heard.clear()  # A greeting is answered with the prices.
     scene.owner.notice()
     await asyncio.sleep(0.1)
     assert not of_type(scene.farms[ONE].heard, NewRoundInputs)

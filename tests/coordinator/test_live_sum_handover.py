@@ -116,7 +116,8 @@ def test_a_sum_that_its_owner_has_not_timed_gives_its_cut_but_no_increment(is_ti
     )
     lease, key = SimpleNamespace(is_held=lambda: True), Ed25519PrivateKey.generate()
     datagrams = SimpleNamespace(reached=lambda site_ids: [False] * len(site_ids), signal=list)
-    sender = SignalSender("f", 1, key, loop, lease, SimulatedClock(START_S), {}, datagrams)
+    editions = SimpleNamespace(current=(1, 1, 1))
+    sender = SignalSender("f", 1, key, loop, lease, SimulatedClock(START_S), datagrams, editions)
     reading = PlainSum(RANGES, 0.0, np.random.default_rng(0)).tick(1, START_S, np.ones(10))
     sender.read_sum(reading._replace(is_timed=is_timed))
     assert sender.last.cut and bool(sender.last.increment) == bool(sender.last.export[1]) == is_timed

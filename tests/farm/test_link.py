@@ -15,7 +15,8 @@ from lowmere.client.addresses import MAX_LEARNT, Addresses
 from lowmere.client.renewal import install_renewal
 from lowmere.client.session import Session
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, Signal, TryAnother, Welcome
+from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.messages import OwnerChanged, Ping, Pong, TryAnother, Welcome
 from lowmere.runtime.pki.authority import Authority, certificate_pem, load_key, new_key
 from lowmere.runtime.pki.tls import TlsFiles
 from tests.schedules.loop import JumpingLoop
@@ -228,8 +229,7 @@ class Signalling(Scripted):
         self._inbox, self._answers = asyncio.Queue(), answers
         self._inbox.put_nowait(Welcome(1, 5.0, replicas))
         for number in range(signals):
-            signal = Signal(1, number, 0, 0, 0, 0, 5, 0, True)
-            asyncio.get_running_loop().call_later(10 * number, self._inbox.put_nowait, signal)
+            asyncio.get_running_loop().call_later(10 * number, self._inbox.put_nowait, Sealed(b"signal"))
 
     async def send(self, message):
         await super().send(message)

@@ -107,7 +107,7 @@ def test_a_signal_is_not_dated_by_a_trip_so_old_that_the_clocks_may_have_drifted
     [
         signal(100, key=Ed25519PrivateKey.generate()),
         signal(100, feeder_id="south"),
-        *(replace(signal(100), **{name: 9}) for name in signal(100).__struct_fields__[:-2]),
+        *(replace(signal(100), **{name: 9}) for name in signal(100).__struct_fields__[:-3]),
         replace(signal(100, releases_awards=False), releases_awards=True),
     ],
 )

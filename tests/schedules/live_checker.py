@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.site import Feeder
+from lowmere.core.protocol.editions.messages import EditionToFarm
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, TickReport
 from lowmere.core.protocol.messages import Pong, Signal
 from lowmere.core.protocol.signal_messages import WHOLE
@@ -50,7 +51,7 @@ class LiveChecker(Checker):
                 self._reports[site_id].sent(message, site_id not in self._hostile)
             case events.OwnerSaid(message=Signal() as signal):
                 self._signalled(signal)
-            case events.OwnerSaid(message=message) if isinstance(message, Pong | LiveToFarm):
+            case events.OwnerSaid(message=message) if isinstance(message, Pong | LiveToFarm | EditionToFarm):
                 return
             case events.TookOver():
                 self._replaced_s[self._fence] = self.now_s

@@ -124,7 +124,7 @@ class Session:
             task.add_done_callback(self._posted.discard)
 
     def doubt(self) -> None:
-        """Ping the relay, and leave it unless it answers. A signal is overdue."""
+        """Ping the relay, and leave it unless it answers. A signal is overdue, or an order was."""
         self._limits.is_doubted = True
 
     async def datagram_access(self, address: str) -> DatagramAccess | None:
@@ -259,6 +259,13 @@ class Session:
             deadline.reschedule(_now_s() + self._limits.greeting_s)
         await connection.send(self._handler.hello())
 
+    async def _greet_again(self, connection: Connection, deadline: asyncio.Timeout) -> None:
+        if self.pacing.can_wait(has_connection=True):
+            self.owner = None
+            self._turn = asyncio.create_task(self._greet_in_turn(connection, deadline))
+        else:
+            await self._greet(connection, deadline)
+
     async def _greet_in_turn(self, connection: Connection, deadline: asyncio.Timeout) -> None:
         await self.pacing.wait(has_connection=True)
         self._turn = None
@@ -274,11 +281,8 @@ class Session:
             match message:
                 case Sealed():
                     self.on_datagram(message.data)
-                case messages.OwnerChanged() if self.pacing.can_wait(has_connection=True):
-                    self.owner = None
-                    self._turn = asyncio.create_task(self._greet_in_turn(connection, deadline))
                 case messages.OwnerChanged():
-                    await self._greet(connection, deadline)
+                    await self._greet_again(connection, deadline)
                 case messages.TryAnother():
                     self.trouble = f"{address} {NO_OWNER}"
                     self._next = [other for other in self._next if other != address]
@@ -289,6 +293,8 @@ class Session:
                 case messages.Welcome():
                     deadline.reschedule(None)
                     self._take_welcome(address, message)
+                case messages.Signal():
+                    continue  # An owner of 0.7.0 writes one here until it has heard a datagram.
                 case _ if self.owner or isinstance(message, messages.NewRoundInputs):
                     reply = self._handler.hear(message)  # A new farm gets its prices before it can take part.
             is_tick = isinstance(message, Sealed)

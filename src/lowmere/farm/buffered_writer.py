@@ -20,6 +20,7 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.peaks import ALL_DAY
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Sealed
+from lowmere.core.protocol.editions.messages import EditionWanted
 from lowmere.core.protocol.live_sum.messages import PadStock, StockSketch, TickFromFarm, TickReport
 from lowmere.core.protocol.messages import (
     FromFarm,
@@ -98,7 +99,7 @@ class BufferedWriter:
             return True
         sent = SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message))
         self._messages.append(sent)
-        if isinstance(message, Ping):
+        if isinstance(message, Ping | EditionWanted):
             await self.sync()
             return True
         await self.write(SEND_WAIT_S)

@@ -20,6 +20,7 @@ from lowmere.core.control.dispatch import has_battery
 from lowmere.core.control.tracking import interval_savings
 from lowmere.core.grid.samples import DeviceSample, Sample
 from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.editions.messages import EditionWanted
 from lowmere.core.protocol.farm.battery_controller import BatteryCommand
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Identity
 from lowmere.core.protocol.live_sum.messages import (
@@ -108,7 +109,9 @@ class RoundClient:
             self.link.addresses.write = writer.deferred(self.link.addresses.write)
             self._list_cache.write = writer.deferred(self._list_cache.write)
             keys.write = writer.deferred(keys.write)
-        self.ticks = TickClient(self.link, keys, clock.uptime_s, self._hear_datagram)
+        self.ticks = TickClient(
+            self.link, keys, clock.uptime_s, self._hear_datagram, self.machine.editions, self._listing
+        )
         self.link.pacing.spare_s = self._spare_s
         self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s, writer)
         self._open: Open | None = None
@@ -250,6 +253,9 @@ class RoundClient:
             return None
         return answer if isinstance(answer, TickFromFarm) else None
 
+    def _listing(self) -> EditionWanted:
+        return EditionWanted(self.machine.trust.listed, self.machine.trust.saved.refitted_s)
+
     def _take_list(self) -> None:
         """Gives the machine a newer replica list, and has the owner say everything again."""
         if self._list_cache.signed and self._list_cache.replicas.number > self.machine.trust.replicas.number:
@@ -275,6 +281,8 @@ class RoundClient:
         signal, opened = self.machine.battery.fresh_signal(self._clock.uptime_s()), self._open
         is_served = signal.releases_awards if signal else not has_battery(self.machine.site)
         if not (opened and is_served and self.machine.live.tagged):
+            return 0.0
+        if self.ticks.catch_up.needs_session(self._clock.uptime_s()):
             return 0.0
         if not (has_connection or self.ticks.needs_no_connection):
             return 0.0

@@ -18,6 +18,7 @@ MESSAGE_MEANINGS = {
     "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', and the time by its clock",
+    "EditionWanted": "that it lacks the newest caps and orders, and its public sizes",
     "Update": "a step for each learned parameter, two scores, its hours of sun, and rounded peaks in kW",
     "MaskedShare": "its load, bids, plan and saving, masked so that only the feeder's sum can be read",
     "Sketch": "as a keeper, its part in checking other farms' proofs",

@@ -10,6 +10,7 @@ from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.protocol import messages
+from lowmere.core.protocol.editions.messages import EditionToFarm
 from lowmere.core.protocol.live_sum.keeping import entry_in
 from lowmere.core.protocol.live_sum.messages import EntryPiece, LiveToFarm
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
@@ -35,7 +36,12 @@ SKEW_S = 2.0  # between two sound clocks
 SLACK_KW = 0.5  # for the load's noise between two samples
 SLACK_KWH = 0.02  # what a battery gives in one step of the physics
 OF_NO_ROUND = (
-    messages.Welcome | messages.TryAnother | messages.SiteConfig | messages.FallBack | messages.Rotate
+    messages.Welcome
+    | messages.TryAnother
+    | messages.SiteConfig
+    | messages.FallBack
+    | messages.Rotate
+    | EditionToFarm
 )
 
 
@@ -79,6 +85,8 @@ class WholeChecker(LiveChecker):
                 self._see_caps(event)
             case history.OwnerSaid(message=message) if isinstance(message, OF_NO_ROUND):
                 self._may_be_held |= isinstance(message, messages.FallBack)
+            case history.FarmHeard(message=messages.FallBack()):  # It may have come in an edition's pieces.
+                self._may_be_held = True
             case history.FarmHeard(site_id, messages.Open() | messages.NewRoundInputs() as message):
                 self._heard_cap_kw[site_id] = unpack(message.outlook.cap_kw)[:2].min()
             case history.FarmHeard(site_id, message):

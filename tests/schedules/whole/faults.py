@@ -61,6 +61,11 @@ class Faults:
         yield
         self._world.start_programs(machine)
 
+    async def stop_worker(self, machine: Machine, _: str) -> Spell:
+        """It is asked to stop, and so hands its feeders over first. It does not come back."""
+        self._world.sigterms[machine.name].set()
+        yield
+
     async def restart(self, machine: Machine, _: str) -> Spell:
         """A farm's program is asked to stop, and is killed if it has not by the end of the spell."""
         (process := machine.processes["farm"]).task.cancel()

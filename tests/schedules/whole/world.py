@@ -60,6 +60,7 @@ class World:
     def __init__(self, scenario: Scenario) -> None:
         self.scenario, self.feeder = scenario, plant.feeder_of(scenario.kind)
         self.history: history.History = []
+        self.sigterms = {name: asyncio.Event() for name in REPLICAS}  # for their workers
         self.checker, self.breach = WholeChecker(self.feeder, scenario), ""
         self.loop, self._rng = NetworkLoop(scenario.seed), random.Random(scenario.seed)
         self.store = Store(self.loop, self._committed)
@@ -179,7 +180,7 @@ class World:
         config = read_replica_config(home / "replica.toml")
         return await {
             "etcd": asyncio.Event().wait,
-            "worker": lambda: launcher.work_on_wall_clock(config, 0),
+            "worker": lambda: launcher.work_on_wall_clock(config, 0, self.sigterms[machine.name]),
             "relay": lambda: Relay(config, 0, clock.uptime_s).run(),
             "signer": lambda: launcher.sign_on_wall_clock(config),
             "api": lambda: Api(config, clock).run(),

@@ -14,6 +14,7 @@ from lowmere.core.limits.gaps import Gaps
 from lowmere.core.protocol.codec import Message, Number, decode, encode
 from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.datagrams.sealing import BOOT_BYTES
+from lowmere.core.protocol.editions.messages import Edition, EditionToFarm, EditionWanted
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, LiveToFarm, Ready
 from lowmere.core.protocol.policy import Policy
 from lowmere.core.protocol.replica_list import SignedReplicaList as SignedReplicaList
@@ -347,6 +348,7 @@ class NewRoundInputs(Message, frozen=True):
     outlook: RoundInputs
     round: Number = 0  # the last that had begun. Only a later round's `Open` brings newer ones.
     parts: Number = 0  # If not 0, a farm with a part of a branch's cap on export acknowledges it by this.
+    edition: Edition | None = None  # that this completes, after any listing and order to fall back
 
 
 class Absence(Message, frozen=True):
@@ -383,6 +385,7 @@ FromFarm = (
     | Ack
     | NewerVersion
     | LiveFromFarm
+    | EditionWanted
     | Sealed
 )
 # What a farm's machine acts on.
@@ -411,6 +414,7 @@ ToFarm = (
     | Receipt
     | Instruction
     | LiveToFarm
+    | EditionToFarm
     | Sealed
 )
 

@@ -54,7 +54,7 @@ def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Sig
 
 def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
     named = () if signal.binding is None else (signal.binding,)
-    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-2], *named))
+    return _PURPOSE + encode((feeder_id, *astuple(signal)[:-3], *named))
 
 
 class _Sync(NamedTuple):

@@ -5,7 +5,8 @@ from typing import Annotated
 from msgspec import Meta
 
 from lowmere.core.grid.site import MAX_ID_BYTES
-from lowmere.core.protocol.codec import Message
+from lowmere.core.protocol.codec import Message, Number
+from lowmere.core.protocol.editions.messages import Digest
 
 STEPS_PER_S = 64  # of a signal's time
 WHOLE = 2**16 - 1  # a part of 1
@@ -34,3 +35,6 @@ class Signal(Message, frozen=True, tag="S", omit_defaults=True):
     signature: bytes = b""
     # The branch whose cap is the tightest on these farms' import, or "" for the feeder. It is only shown.
     binding: Annotated[str, Meta(max_length=MAX_ID_BYTES)] | None = None
+    # The serial and digest of its `Edition`; None from an owner of 0.7.0. The datagram's seal covers it, but
+    # not the signature, which farms of 0.7.0 could then not check.
+    edition: tuple[Number, Digest] | None = None

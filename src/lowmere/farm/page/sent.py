@@ -14,8 +14,8 @@ class SentGroup(NamedTuple):
 SENT_GROUPS = (
     SentGroup(
         "Keeping in touch",
-        "the farm's name, its listed sizes, its public keys, the time, and how long its computer has been on",
-        ("Hello", "Ping", "Renew"),
+        "the farm's name, its listed sizes, its public keys, the time, and which caps it has heard",
+        ("Hello", "Ping", "Renew", "EditionWanted"),
     ),
     SentGroup(
         "Health reports",

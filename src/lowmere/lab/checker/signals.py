@@ -225,5 +225,5 @@ class GrantBound:
 @lru_cache(2**16)  # since one process reads several hosts
 def is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
     """Whether a listed replica signed the signal for this feeder."""
-    body = encode((feeder_id, *astuple(signal)[:-2], *[signal.binding] * (signal.binding is not None)))
+    body = encode((feeder_id, *astuple(signal)[:-3], *[signal.binding] * (signal.binding is not None)))
     return any(verifies(key, signal.signature, b"lowmere signal" + body) for key in listed_keys(replica_list))

@@ -116,7 +116,7 @@ class Heard(Event, frozen=True):
 class SignalSeen(Event, frozen=True):
     """A live signal has reached one of this host's farms for the first time. `Stepped` names it by number."""
 
-    FORMAT: ClassVar[int] = 2
+    FORMAT: ClassVar[int] = 3
 
     now_s: float
     number: int  # begins again when the host does
@@ -283,7 +283,7 @@ class HistoryRecorder:
         self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
         return dispatch
 
-    async def sent_datagram(self, address: str, message: TickFromFarm) -> None:
+    async def sent_datagram(self, address: str, message: FromFarm) -> None:
         """Record what a datagram holds, before it is sealed."""
         if self._history.folder:
             self._sent(0, message)

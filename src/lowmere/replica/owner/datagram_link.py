@@ -8,6 +8,7 @@ from lowmere.core.protocol.codec import Malformed, encode, reader
 from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
+from lowmere.core.protocol.editions.messages import EditionToFarm, EditionWanted
 from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickTiming, TickToFarm
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signal_messages import Signal
@@ -21,7 +22,7 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 _REQUEST_BYTES = NAME_BYTES + 20  # on a link, roughly
-_read: Callable[[bytes], TickFromFarm] = reader(TickFromFarm)
+_read: Callable[[bytes], TickFromFarm | EditionWanted] = reader(TickFromFarm | EditionWanted)
 
 
 class DatagramLink:
@@ -90,7 +91,9 @@ class DatagramLink:
         self.follow_register()
         self.routes.greeted(self._clock.uptime_s(), site_id, boot)
 
-    def take(self, relay: str, arrivals: list[Arrival]) -> list[tuple[str, TickFromFarm, float]]:
+    def take(
+        self, relay: str, arrivals: list[Arrival]
+    ) -> list[tuple[str, TickFromFarm | EditionWanted, float]]:
         """The messages in a relay's datagrams, each with its site and its age. Others are passed over."""
         self.follow_register()
         if self.on_traffic:
@@ -126,6 +129,11 @@ class DatagramLink:
         self._flush()
         untimed = [site_id for site_id in site_ids if site_id in self._untimed]
         return unreached + untimed if isinstance(message, TickTiming) else []
+
+    def tell(self, site_ids: Iterable[str], message: EditionToFarm) -> None:
+        """Send a message to those of these farms that have a route."""
+        self.routes.send(self._clock.uptime_s(), site_ids, encode(message))
+        self._flush()
 
     def signal(self, signals: list[tuple[list[str], Signal]]) -> None:
         """Send all the signals of one decision. Every other farm is told that there is none."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
+from lowmere.core.protocol.editions.messages import EditionWanted
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
@@ -19,6 +20,7 @@ from lowmere.core.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
+    NewRoundInputs,
     Open,
     Ping,
     Rejected,
@@ -38,6 +40,7 @@ from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer, ShareHolder
 from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.datagram_link import DatagramLink
+from lowmere.replica.owner.editions import Editions
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.owner.live_sum import LiveSum
 from lowmere.replica.owner.named_farms import NamedFarms
@@ -113,6 +116,7 @@ class Owner:
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
         self.roster_sync = RosterSync(client, feeder_id, self.connections)
         self.datagrams = DatagramLink(feeder_id, fence, clock, own, self._served)
+        self.editions = Editions(fence, clock, self.datagrams, self.roster_sync)
         self.signals: SignalSender | None = None  # while there is a machine
         shared = tell_meters, deals, groups
         self.live_sum = LiveSum(feeder_id, fence, clock, self.connections, self.live_loop, *shared)
@@ -122,7 +126,13 @@ class Owner:
         read = partial(read_clocks, clock)
         self.clock_check = ClockCheck(feeder_id, read, self.roster_sync, guard, compare_clocks)
         self._changes = OperatorChanges(
-            feeder_id, self._log, self.roster_sync, self.clock_check, self.follow_meters, self._flush
+            feeder_id,
+            self._log,
+            self.roster_sync,
+            self.editions,
+            self.clock_check,
+            self.follow_meters,
+            self._flush,
         )
         parts = self._log, own, clock, self.clock_check, self._changes, self.connections
         self._driver = RoundDriver(feeder_id, *parts, fault_hook, self._now, self._flush)
@@ -148,7 +158,7 @@ class Owner:
             if last := await self._log.draw_record():  # No signal may be sent without its findings.
                 self.live_loop.inherit(self._clock.now_s(), last.loop)
             lease = Lease(self._fences, self.feeder_id, self.fence, self.clock_check.read)
-            parts = self.live_loop, lease, self._clock, self.datagrams
+            parts = self.live_loop, lease, self._clock, self.datagrams, self.editions
             self.signals = signals = SignalSender(self.feeder_id, self.fence, self._own.key, *parts)
             async with asyncio.TaskGroup() as tasks:
                 counting = tasks.create_task(self._driver.count_at_takeover(machine, head))
@@ -216,6 +226,7 @@ class Owner:
             earlier.close()
         self.connections[card.site_id], self._cards[card.site_id] = connection, card
         self.unheard.discard(card.site_id)
+        self.editions.greeted(card.site_id)
         self._relays[relay.name] = relay
         machine.joined(self._now(), card, relay.name, keeper_nonce)
         self._flush(machine)
@@ -246,7 +257,7 @@ class Owner:
                 machine.holders.acknowledged(site_id, message.parts)
             case SiteConfigAck():
                 self.roster_sync.confirmed(site_id, message)
-            case Hello() | Renew() | Sealed():
+            case Hello() | Renew() | Sealed() | EditionWanted():
                 machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
             case _:
                 if isinstance(message, Update):
@@ -256,7 +267,9 @@ class Owner:
 
     def take_datagrams(self, relay: str, arrivals: list[Arrival]) -> None:
         """Take farms' datagrams from a relay."""
-        self.live_sum.received_datagrams(self.datagrams.take(relay, arrivals))
+        if machine := self.machine:
+            heard = self.datagrams.take(relay, arrivals)
+            self.live_sum.received_datagrams(self.editions.take(machine, heard))
 
     def _served(self) -> Register | None:
         """The register, unless farms must not go by this owner."""
@@ -342,7 +355,11 @@ class Owner:
         """The farms that are connected and answer, or did a moment ago."""
         if not self.machine:
             return set()
-        return self.machine.participants.in_touch(self._now()) - self.unheard - self.datagrams.routes.silent
+        return self.machine.participants.in_touch(self._now()) - self.overdue()
+
+    def overdue(self) -> set[str]:
+        """The farms that answer no ping, send no datagram, or lack the present edition."""
+        return self.unheard | self.datagrams.routes.silent | self.editions.lacking()
 
     def notice(self) -> None:
         """Note that the operator has changed something, which is then read before the next entry."""
@@ -368,7 +385,7 @@ class Owner:
         is_held = self.clock_check.holds_rounds(machine, now)
         now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
         self.roster_sync.round = settings.round_at(now_s)
-        notices = self._driver.notices
+        notices, edition = self._driver.notices, self.editions.current
         stored = await self._read_feeder(now_s)
         # Read first, so that no farm gets this round's outcome before its own figures in the roster.
         await persist(self.roster_sync.refresh)
@@ -386,6 +403,8 @@ class Owner:
         if (round := stored.settings.round_at(now_s)) > machine.round:
             self.roster_sync.note_roster(round, config.feeder)
         machine.begin(round, outlook, config)
+        if self.editions.current != edition:  # Older caps must not go out under the new edition's name.
+            self._changes.revise(machine)
         if self._driver.notices != notices:  # What was read may be older than the revision that it replaced.
             self.notice()
 
@@ -434,6 +453,8 @@ class Owner:
                 message = replace(message, sent_s=time.time())
                 self._count_clocks(machine)
                 self.live_sum.absences.tell_before_open(self._clock.now_s(), message.round, site_ids)
+            elif isinstance(message, NewRoundInputs):
+                message = replace(message, edition=self.editions.current)
             framed = frame(message)
             for site_id in site_ids:
                 if (connection := self.connections.get(site_id)) and isinstance(message, Rejected):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.replica.owner.clock_check import ClockCheck
+from lowmere.replica.owner.editions import Editions
 from lowmere.replica.owner.roster_sync import RosterSync
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store.catalogue import price_and_cap_reads, prices_and_caps_in
@@ -22,6 +23,7 @@ class OperatorChanges:
         feeder_id: str,
         log: FeederLog,
         roster_sync: RosterSync,
+        editions: Editions,
         clock: ClockCheck,
         follow_meters: Callable[[Meters], None],
         flush: Callable[[RoundMachine], None],
@@ -30,6 +32,8 @@ class OperatorChanges:
         self.are_unread = False
         self._feeder_id, self._log, self._roster_sync = feeder_id, log, roster_sync
         self._basis: object = None  # all that the last revision rested on
+        self._editions = editions
+        self._read: tuple[list[list[Item]], Overrides] | None = None  # the last prices, caps and orders
         self._clock, self._follow_meters, self._flush = clock, follow_meters, flush
 
     async def take(self, machine: RoundMachine) -> None:
@@ -43,7 +47,8 @@ class OperatorChanges:
         if not (register and is_same_register):
             await persist(self._roster_sync.refresh)
         self._follow_meters(meters_in(self._feeder_id, meters))
-        self._revise(machine, prices)
+        self._read = prices, orders
+        self.revise(machine)
 
     async def take_orders(self, machine: RoundMachine) -> None:
         """Give the machine the overrides."""
@@ -55,14 +60,18 @@ class OperatorChanges:
             guard.confirmed_s = orders.clock_confirmed_s
         self._flush(machine)
 
-    def _revise(self, machine: RoundMachine, prices: list[list[Item]]) -> None:
-        """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
-        register, (first, now) = self._roster_sync.register, self._outlook_intervals(machine)
-        if (basis := (prices, register and register.revisions[0], first, now, machine.round)) == self._basis:
+    def revise(self, machine: RoundMachine) -> None:
+        """Give the machine the operator's feeder, prices and caps as they were last read, without a round."""
+        assert self._read
+        (prices, orders), register = self._read, self._roster_sync.register
+        first, now = self._outlook_intervals(machine)
+        is_new_edition = self._editions.follow(b"".join(item.value for item in prices[0]), orders)
+        basis = prices, register and register.revisions[0], first, now, machine.round
+        if basis == self._basis and not is_new_edition:
             return
         self._basis, (book, caps) = basis, prices_and_caps_in(prices)
         feeder = register.feeder if register else machine.config.feeder
-        machine.revise(feeder, book.outlook(first, feeder, caps, known_at=now))
+        machine.revise(feeder, book.outlook(first, feeder, caps, known_at=now), is_new_edition=is_new_edition)
         self._flush(machine)
 
     def _outlook_intervals(self, machine: RoundMachine) -> tuple[int, int]:

@@ -244,6 +244,16 @@ class RosterSync:
             self._tell(register, connection)
         _ask_to_rotate(register, connection)
 
+    def holds_listing(self, site_id: str, site: Site, refitted_s: float) -> bool:
+        """Whether a farm with these figures has nothing stricter to be told. Its share may be withheld."""
+        if not (register := self.register) or site_id not in register.sites:
+            return False
+        told = register.as_told(site_id)
+        is_same = (
+            replace(site, share_kw=told.share_kw) == told and refitted_s == register.of(site_id).refitted_s
+        )
+        return is_same and site.share_kw <= told.share_kw
+
     def confirmed(self, site_id: str, ack: SiteConfigAck) -> None:
         """Note that a farm has saved its lower share, so the old one can be freed."""
         register = self.register

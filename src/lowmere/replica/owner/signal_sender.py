@@ -10,6 +10,7 @@ from itertools import compress
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.live.checking_meters import Answer
@@ -18,6 +19,7 @@ from lowmere.core.protocol.signal import sign_signal, signal_of
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.core.secagg.live.values import Ranges, SumReading
 from lowmere.replica.owner.datagram_link import DatagramLink
+from lowmere.replica.owner.editions import Editions
 from lowmere.replica.owner.fence_reader import LEASE_S, FenceReader, Follower
 from lowmere.replica.ownership.clock_guard import ClockReading
 from lowmere.runtime.clock import Clock
@@ -79,8 +81,9 @@ class SignalSender:
         lease: Lease,
         clock: Clock,
         datagrams: DatagramLink,
+        editions: Editions,
     ) -> None:
-        self._datagrams = datagrams
+        self._datagrams, self._editions = datagrams, editions
         self._feeder_id, self._fence, self._key = feeder_id, fence, key
         self._live_loop, self._lease, self._clock = live_loop, lease, clock
         self.last: Signal | None = None  # that it sent
@@ -132,7 +135,8 @@ class SignalSender:
             if not (self._is_timed or self._live_loop.is_metered):
                 decision = decision._replace(increment=0.0, export_increment=0.0)
             unsigned = signal_of(decision, self._fence, uptime_s, binding_branch(self._live_loop, recipients))
-            self.last = sign_signal(self._feeder_id, unsigned, self._key)
+            named = replace(unsigned, edition=self._editions.current[1:])
+            self.last = sign_signal(self._feeder_id, named, self._key)
             signals.append((list(compress(site_ids, recipients.tolist())), self.last))
         if signals:
             self._datagrams.signal(signals)

@@ -115,6 +115,11 @@ class FarmDatagrams:
         self.retries.keeps(now_s)
         self._send(now_s, path, _Report(payload))
 
+    def ask(self, now_s: float, payload: bytes) -> None:
+        """Send the owner a question, by the best path that has lately answered, and over any connection."""
+        for path in self.retries.for_a_question(now_s):
+            self._send(now_s, path, _Report(payload))
+
     def ask_for_lists(self, now_s: float) -> None:
         """Ask every replica for the number of its replica list."""
         self.list_numbers = {}

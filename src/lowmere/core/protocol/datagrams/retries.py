@@ -101,6 +101,11 @@ class Retries:
             return self._afford(now_s, [best])
         return self._afford(now_s, [*self._home_paths()[1:] * is_first, *self._next(REPLICAS_PER_RETRY)])
 
+    def for_a_question(self, now_s: float) -> list[Path]:
+        """The paths of a question that a reply has prompted."""
+        best = self._best_since(now_s - RETRY_AFTER_S[0])
+        return list(dict.fromkeys([*filter(None, [best]), *self._home_paths()[1:]]))
+
     def heard(self, now_s: float, path: Path) -> None:
         """Note any reply."""
         self._answered_s[path] = now_s

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from lowmere.core.control.health import Condition
 from lowmere.core.grid.site import Site
 from lowmere.core.protocol.codec import Malformed
+from lowmere.core.protocol.editions.farm import HeldEdition
 from lowmere.core.protocol.farm.active_limits import LimitSelector
 from lowmere.core.protocol.farm.battery_controller import BatteryController
 from lowmere.core.protocol.farm.keeper import FarmKeeper
@@ -51,6 +52,7 @@ class FarmMachine:
         """
         self.trust = Trust(site, identity, saved)
         self.limits = LimitSelector(self.trust)
+        self.editions = HeldEdition()
         self.battery = BatteryController(self.trust, self.limits)
         self.battery.control_state["pause_s"] = self.trust.saved.pause_s
         self.round = FarmRound(self.trust, self.limits, self.battery)
@@ -108,10 +110,7 @@ class FarmMachine:
                         self.trust.saved = replace(self.trust.saved, pause_s=signal.pause_s)
                     return self.trust.adopt(moment, message)
                 case NewRoundInputs():
-                    validate_outlook(message.outlook)
-                    self.trust.take_revision(message.outlook, max(message.round, self.limits.open_round))
-                    is_asked = message.parts and message.outlook.farms_with_parts()
-                    return Reaction(reply=SiteConfigAck(0, message.parts) if is_asked else None)
+                    return self._take_inputs(moment, message)
                 case SiteConfig():
                     reaction = self.trust.take_listing(moment, message)
                     self.battery.history.assume_no_less_than_for(self.trust.sized_site)
@@ -168,6 +167,14 @@ class FarmMachine:
                 self.battery.signal.heard(moment.uptime_s, message)
                 self.note_pause()
 
+    def _take_inputs(self, moment: Clocks, inputs: NewRoundInputs) -> Reaction:
+        validate_outlook(inputs.outlook)
+        if not self.editions.is_stale(moment.uptime_s, inputs.edition):  # Otherwise it holds later ones.
+            self.trust.take_revision(inputs.outlook, max(inputs.round, self.limits.open_round))
+            self.editions.take(moment.uptime_s, inputs.edition)
+        is_asked = inputs.parts and inputs.outlook.farms_with_parts()
+        return Reaction(reply=SiteConfigAck(0, inputs.parts) if is_asked else None)
+
     def _open(self, moment: Clocks, opened: Open) -> Reaction:
         """Train for a round that has opened, after discarding any saved state that is dated in the future.
 
@@ -194,6 +201,7 @@ class FarmMachine:
         if trust.replicas.may_revoke(was):
             self.battery.control_state["releases_awards"] = False
             trust.forget_unsigned(moment)
+            self.editions.take(moment.uptime_s, None)
             if trust.replicas.charge_from_s != was.charge_from_s:  # A thief's could last a week.
                 trust.saved = replace(trust.saved, absences=())
             self.round.forget_open_round()

@@ -118,6 +118,8 @@ class TickReport(Message, frozen=True, tag="r", omit_defaults=True):
     shares: Annotated[tuple[Share, ...], Meta(max_length=SHARES_PER_REPORT)] = ()
     beyond: Beyond = 0
     is_doubted: bool = False  # Its meter seems dead; or with `beyond`, its load has no bound.
+    # The digest of the edition that the farm holds, or 0: see editions/. None from a farm of 0.7.0.
+    edition: Annotated[int, Meta(ge=0, lt=2**32)] | None = None
 
 
 class TickTiming(Message, frozen=True, tag="t"):

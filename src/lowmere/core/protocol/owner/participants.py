@@ -24,6 +24,10 @@ class Participants:
         self._last_heard = now, ""  # and the last, with its name
         self._extensions: Counter[str] = Counter()
 
+    def connected(self) -> list[str]:
+        """Every farm that has a session, whether or not the round has it."""
+        return [*self.present, *self.newcomers]
+
     def joined(self, now: float, card: SignedMaskKey, keeper_nonce: bytes = b"") -> None:
         """Note that a farm has connected."""
         self.present[card.site_id], self.keeper_nonces[card.site_id] = card, keeper_nonce

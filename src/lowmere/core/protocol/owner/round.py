@@ -20,6 +20,8 @@ from lowmere.core.grid.tariff import RoundInputs
 from lowmere.core.limits.branch_parts import Links, for_farms, unheld_alarms
 from lowmere.core.live.interface import CapsInForce, Measured, RoundChecked, RoundNews, SentToShares
 from lowmere.core.protocol.codec import NUMBERS
+from lowmere.core.protocol.editions.messages import Edition
+from lowmere.core.protocol.editions.pieces import Orders
 from lowmere.core.protocol.messages import (
     FallBack,
     MaskedShare,
@@ -163,13 +165,14 @@ class RoundMachine:
             self._log = self._last = None
             self._coming = self._coming if self.waiting_round > unsignable else None
 
-    def revise(self, feeder: Feeder, outlook: RoundInputs) -> None:
+    def revise(self, feeder: Feeder, outlook: RoundInputs, *, is_new_edition: bool = False) -> None:
         """Take the feeder, its prices and its caps as the operator has them now.
 
         The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
         """
         self._stated = feeder, outlook
-        self._put_in_force(feeder, for_farms(outlook, feeder, self._publisher.trusted_state, self._links()))
+        parted = for_farms(outlook, feeder, self._publisher.trusted_state, self._links())
+        self._put_in_force(feeder, parted, is_new_edition)
 
     def review_export(self, now: float) -> bool:
         """Part the caps on export again, if who holds them has changed. Call it by `holders.due_s`."""
@@ -190,13 +193,18 @@ class RoundMachine:
         answering = self.holders.answering(self.participants.present)
         return Links(answering, self.holders.unable, self._opened_outlook())
 
-    def _put_in_force(self, feeder: Feeder, outlook: RoundInputs) -> None:
+    def _put_in_force(self, feeder: Feeder, outlook: RoundInputs, is_new_edition: bool = False) -> None:
         was = self._revised[1] if self._revised else self._opened_outlook()
         self._revised = feeder, outlook
         self._report_caps(feeder, outlook)
-        if outlook != was:
-            connected = [*self.participants.present, *self.participants.newcomers]
-            self._send_outlook(connected, outlook)
+        if outlook != was or is_new_edition:
+            self._send_outlook(self.participants.connected(), outlook)
+
+    def orders(self, edition: Edition) -> Orders | None:
+        """What a farm with no session lacks, before `by_tariff`; None until the caps are known."""
+        if not (outlook := self.outlook):
+            return None
+        return Orders(self._fallback_order(), NewRoundInputs(outlook, self._begun_round, edition=edition))
 
     def _report_caps(self, feeder: Feeder, outlook: RoundInputs) -> None:
         alarms = tuple[Alarm, ...]()
@@ -221,7 +229,7 @@ class RoundMachine:
             was, self._publisher.orders = self._publisher.orders, orders
             before, after = (each.falls_back_through(self._publisher.round) for each in (was, orders))
             self._news += [SentToShares()] * (before is None and after is not None)
-            self._send_fallback_order(list(self.participants.present))
+            self._send_fallback_order(self.participants.connected())
 
     @property
     def round(self) -> int:
@@ -255,18 +263,17 @@ class RoundMachine:
 
         One that was listed since the round began hears only prices and caps, until a round has it.
         """
+        # Orders go first, since the line may be cut after any message. The caps complete their edition.
+        if outlook := self.outlook:
+            self._send_fallback_order([card.site_id])
+            self._send_outlook([card.site_id], outlook)
         if card.site_id not in self.config.site_ids:
             self.participants.left(now, card.site_id)
             self.participants.newcomers[card.site_id] = card, relay, keeper_nonce
-            if outlook := self.outlook:
-                self._send_outlook([card.site_id], outlook)
             return
         self.participants.joined(now, card, keeper_nonce)
         self._gathering.joined(now, card.site_id)
         self.holders.note_change()
-        # The newest caps go first, since the line may be cut after any message.
-        if (outlook := self.outlook) and self._publisher.announced:
-            self._send_outlook([card.site_id], outlook)
         self._bring_up_to_date(now, [card.site_id])
         self._attempts.joined(now, card.site_id, relay)
 
@@ -458,17 +465,23 @@ class RoundMachine:
             self._send_outlook(site_ids, self._revised[1])
 
     def _send_outlook(self, site_ids: list[str], outlook: RoundInputs) -> None:
-        """While a restore or a review holds all rounds, the first round is one that no message can name."""
-        begun = self.round if self.round < NUMBERS else self.decided_round
         parted = outlook.farms_with_parts().intersection(site_ids)
-        self._send(
-            site_ids, NewRoundInputs(outlook, begun, self.holders.ask(sorted(parted)) if parted else 0)
-        )
+        parts = self.holders.ask(sorted(parted)) if parted else 0
+        self._send(site_ids, NewRoundInputs(outlook, self._begun_round, parts))
+
+    @property
+    def _begun_round(self) -> int:
+        """While a restore or a review holds all rounds, the first round is one that no message can name."""
+        return self.round if self.round < NUMBERS else self.decided_round
 
     def _send_fallback_order(self, site_ids: list[str]) -> None:
         """Send any order to fall back. It goes before an outcome, which would otherwise end the fallback."""
-        if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
-            self._send(site_ids, FallBack(round))
+        if order := self._fallback_order():
+            self._send(site_ids, order)
+
+    def _fallback_order(self) -> FallBack | None:
+        round = self._publisher.orders.falls_back_through(self._publisher.round)
+        return None if round is None else FallBack(round)
 
     # Waiting.
 

@@ -46,7 +46,7 @@ class MissingFarms(Struct, frozen=True):
     round: int  # the last one decided
     behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
     late: tuple[str, ...] = ()  # in touch, but with no update in the last round that was sealed
-    silent: tuple[str, ...] = ()  # not connected, overdue, or not heard since they missed a check
+    silent: tuple[str, ...] = ()  # not connected, overdue, lacking the orders, or unheard since a check
 
 
 class FeederProgress(Struct, frozen=True):
@@ -141,7 +141,7 @@ class ProgressRecorder:
     def _state(self, machine: RoundMachine) -> _State:
         owner, clock = self._owner, self._owner.clock_check
         is_upheld = clock.guard.is_upheld(clock.read(), machine.config.site_ids) if clock.guard else None
-        silent, step = len(owner.unheard) + len(owner.datagrams.routes.silent), None
+        silent, step = len(owner.overdue()), None
         if not machine.idle:
             uploads = [len(each.contributions) for each in machine.logs]
             step = machine.phase, uploads, len(owner.connections), len(owner.acknowledged)
