@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.currencies import lacks_exchange_rate
 from lowmere.core.grid.plausibility import PriceRow, likely_mistakes
 from lowmere.core.grid.repeating_tariff import Rate
 from lowmere.core.grid.site import DAY
@@ -15,6 +16,7 @@ from lowmere.errors import UserError
 from lowmere.provision.review import InputReview
 from lowmere.provision.tariff_file import read_tariff
 from lowmere.runtime.tables.cells import time_of
+from tests.open_bugs import still_open
 
 
 @pytest.mark.parametrize(
@@ -96,3 +98,8 @@ def test_a_file_too_long_for_one_load_is_refused_at_its_first_day_too_many(tmp_p
     path.write_text("\n".join([*lines, f"{time_of(DAY * MAX_DAYS)},0.3,0.1", "a row that is never read"]))
     with pytest.raises(UserError, match=f"row {MAX_DAYS + 2}, .* at most {MAX_DAYS} days"):
         read_tariff(path, is_one_load=True)
+
+
+@still_open("between euros, pounds and francs, a factor for tax looks like an exchange rate")
+def test_a_factor_that_holds_only_tax_is_not_taken_for_the_rate_between_euros_and_pounds():
+    assert lacks_exchange_rate(1.05, "EUR", "GBP")

@@ -1,0 +1,70 @@
+"""Ways in which a demand charge is still planned for, or billed, wrongly."""
+
+import sqlite3
+
+import numpy as np
+import pytest
+
+from lowmere.core.control.peak_limit import PeakPlanner
+from lowmere.core.control.planner import PlanInputs
+from lowmere.core.grid.arrays import pack
+from lowmere.core.grid.billing import DemandCharge, DemandTariff
+from lowmere.core.grid.history import WEEK, MeterHistory
+from lowmere.core.grid.local_hours import WEEKDAYS
+from lowmere.core.grid.site import DAY
+from lowmere.core.grid.tariff import RoundInputs
+from lowmere.core.grid.time import time_at
+from tests.control.test_peak_limit import CHEAP_NIGHT, MONTH, SITE, SLOTS
+from tests.farm.rig import NOW, Rig
+from tests.open_bugs import still_open
+
+EVENING = (SLOTS >= 64) & (SLOTS < 80)
+
+
+def evening_limit_kw(evenings_kw, charge, prices):
+    """The limit on a month's first evening, after a week with these evenings' loads."""
+    now, history = MONTH.start, MeterHistory.of(SITE)
+    load_kw = np.concatenate([np.where(EVENING, kw, 10.0) + SLOTS % 2 / 100 for kw in evenings_kw])
+    history.record(now - WEEK, load_kw, np.zeros(WEEK))
+    outlook = RoundInputs(
+        now, now, pack(prices), pack(0 * prices), 1.0, b"", demand=DemandTariff("UTC", (charge,))
+    )
+    inputs = PlanInputs(prices, 0 * prices, np.full(DAY, 400.0), np.zeros(DAY))
+    known = now, history.week_before(now), None, 100.0
+    return PeakPlanner().limited(inputs, SITE, outlook, *known).peak_limit_kw[EVENING].max()
+
+
+@pytest.mark.parametrize(
+    "odd_kw", [40, pytest.param(120, marks=still_open("a feared peak is taken as paid for"))]
+)
+def test_one_odd_day_lets_charging_set_no_higher_peak_in_the_next_month(odd_kw):
+    evenings_kw = [40, 40, 40, odd_kw, 40, 40, 40]
+    assert evening_limit_kw(evenings_kw, DemandCharge(price_per_kw=12.0), CHEAP_NIGHT) < 45
+
+
+@pytest.mark.parametrize(
+    "weekend_kw", [40, pytest.param(80, marks=still_open("a charge is laid on every past day"))]
+)
+def test_weekend_load_does_not_set_the_limit_of_a_weekday_charge(weekend_kw):
+    days = [time_at(MONTH.start - WEEK + day * DAY).weekday() for day in range(7)]
+    charge = DemandCharge("16:00", "20:00", WEEKDAYS[:5], price_per_kw=12.0)
+    evenings_kw = [40 if day < 5 else weekend_kw for day in days]
+    assert evening_limit_kw(evenings_kw, charge, np.full(DAY, 0.22)) < 30
+
+
+@still_open("the mean of any 450 s is taken for the whole quarter-hour")
+def test_a_battery_counts_only_for_the_part_of_a_quarter_hour_in_which_it_ran(tmp_path):
+    logbook = Rig(tmp_path).logbook
+    with sqlite3.connect(logbook.path) as database:
+        database.execute("INSERT INTO measured VALUES (?, 300, 600, 20, 0, 45, 0, 0, 0)", [NOW])
+    assert logbook.draws_kw(range(NOW, NOW + 1), False) == pytest.approx([20 + 45 * 600 / 900])
+
+
+@still_open("a doubt about the solar drops the quarter-hour from the bill")
+def test_the_suppliers_own_figure_is_billed_though_the_farms_reading_was_in_doubt(tmp_path):
+    logbook = Rig(tmp_path).logbook
+    logbook.add_history({NOW: (200.0, 0.0)}, replace=True)
+    with sqlite3.connect(logbook.path) as database:
+        database.execute("CREATE TABLE IF NOT EXISTS unproved (interval, began_s, run)")
+        database.execute("INSERT INTO unproved VALUES (?, 0, 0)", [NOW])
+    assert logbook.draws_kw(range(NOW, NOW + 1), False) == pytest.approx([200])
