@@ -262,7 +262,7 @@ def _reported(health: Health, feeder: FeederHealth) -> Iterator[Alarm]:
     if feeder.reports.faulty:
         yield fault_alarm(health, feeder)
     if untimed := feeder.reports.faults.get(NO_TIMER):
-        text = f"{untimed} of {feeder.farms} farms would pass a later cap on export if their computers failed"
+        text = f"{untimed} of {feeder.farms} farms already hold their solar under a later cap on export"
         yield Alarm(AlarmKind.FARMS_NOT_CURTAILING, f"{text}, since their inverters have no timers. {see}")
     if feeder.other_software:
         text = f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
-NO_TIMER = "timer"  # the flag of a sound farm whose inverter would not go to a later cap by itself
+NO_TIMER = "timer"  # the flag of a sound farm whose inverter has no timer, so is held under a later cap
 
 
 class RoundProgress(Struct, frozen=True):
