@@ -82,3 +82,9 @@ def test_a_simulated_farm_charges_nothing_after_a_check_that_it_refused(is_compi
 def test_a_slow_battery_obeys_so_much_later():
     prompt_kw, slow_kw = (steps_of(after_a_round(), [20.0], True, lag_s)[0] for lag_s in (0, 2 * STEP_S))
     assert np.flatnonzero(slow_kw)[0] == np.flatnonzero(prompt_kw)[0] + 2
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_a_farm_whose_trace_reads_nothing_for_an_interval_does_not_charge_in_it(is_compiled):
+    before_kw, during_kw = steps_of(after_a_round(), [20.0, 0.0], is_compiled)[0].reshape(2, STEPS)
+    assert before_kw.max() > 0 and not during_kw.clip(0).any()
