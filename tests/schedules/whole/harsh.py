@@ -66,7 +66,7 @@ def drawn_tree(seed: int) -> Scenario:
     faults = []
     for name, farms_under, most_kw in rng.sample(list(_targets(feeder)), rng.randint(3, 5)):
         first = rng.randrange(CAP_STEPS)
-        step = Step(name, first, rng.randint(first + 1, CAP_STEPS), round(rng.uniform(0.6, 0.95) * most_kw))
+        step = Step(name, first, rng.randint(first + 1, CAP_STEPS), round(rng.uniform(0.7, 0.95) * most_kw))
         at_s = max(step.start_s - rng.choice((70, 200)), 20)
         faults.append(Fault(at_s, "step", "", step))
         farm = rng.choice(farms_under)

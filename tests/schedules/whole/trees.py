@@ -31,20 +31,20 @@ def random_tree(kind: str) -> Feeder:
         has_sun = (n == 0 and has_pumps) or (is_sunny and not is_pumps and rng.random() < 0.9)
         connection_kw = PUMPS_IMPORT_KW if is_pumps else workload.IMPORT_KW, SUNNY_EXPORT_KW * has_sun
         battery = Battery(100, rng.choice((30, 50, 70)), 0.95, 0.03)
-        sites.append(Site(f"farm-{n:02}", 20, battery, *connection_kw, 10.0, branch_id=place))
+        sites.append(Site(f"farm-{n:02}", 25, battery, *connection_kw, 10.0, branch_id=place))
     branches = tuple(Branch(name, 1.0, parent_id=parents[name]) for name in sorted(parents))
     feeder, meters = (
         Feeder(workload.FEEDER_ID, 1.0, tuple(sites), branches=branches),
-        rng.choice((0, 1, 2, 2)),
+        rng.choice((0, 1, 2, 2, 2)),
     )
 
     def caps(name: str) -> dict[str, float | None]:
         load_kw, surplus_kw = loads_kw(under := feeder.sites_under(name))
-        times = rng.uniform(1.8, 2.3) if name in ("", "spur") else rng.uniform(2, 3.5)
+        times = rng.uniform(1.15, 1.5) if name in ("", "spur") else rng.uniform(2, 3.5)
         times = 0.6 if name == "pole" and has_pumps else times
         has_export_cap = surplus_kw and rng.random() < (0.4 if name else 0.7)
-        export_kw = round(rng.uniform(0.3, 0.6) * surplus_kw) if has_export_cap else None
-        return {"cap_kw": max(round(times * load_kw), 20 * len(under)), "export_cap_kw": export_kw}
+        export_kw = round(rng.uniform(0.5, 0.8) * surplus_kw) if has_export_cap else None
+        return {"cap_kw": max(round(times * load_kw), 25 * len(under)), "export_cap_kw": export_kw}
 
     branches = tuple(replace(each, **caps(each.branch_id)) for each in branches)
     return replace(feeder, branches=branches, metered=meters > 0, meters=meters or 2, **caps(""))
