@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.site import DAY, Branch
+from lowmere.core.limits.branch_parts import Links, unheld_alarms
 from lowmere.core.limits.needed_solar import needed_solar_alarms
 from lowmere.core.limits.state import load_state
 from lowmere.core.protocol.caps import TemporaryCap
@@ -63,6 +64,15 @@ def test_the_feeders_export_cap_goes_first_to_such_a_branch_so_that_both_caps_ho
     shares = load_state(coop.state).issued_export_shares
     assert 400 * shares["00"] >= needed_kw(coop) - 1 > 400 * shares["03"] and not alarms(coop)
     assert 400 * sum(shares.values()) <= 1000
+
+
+def test_a_sudden_cap_on_the_feeders_export_that_an_unlimited_farm_can_pass_raises_its_alarm_at_once():
+    coop = TreeCoop(replace(FEEDER, export_cap_kw=1000.0), steady_kw(), steady_kw(80.0))
+    coop.not_curtailing = {"02"}
+    assert AlarmKind.EXPORT_CAP_UNHELD not in coop.run(hours=2).kinds
+    coop.caps = [TemporaryCap(START, START + DAY, 300.0, 0, direction="export")]
+    found = unheld_alarms(coop.revised(), coop.revised(), coop.feeder, coop.state, Links(()))
+    assert [each.kind for each in found] == [AlarmKind.EXPORT_CAP_UNHELD]
 
 
 def test_a_need_changes_no_limit_on_charging_even_for_a_farm_that_takes_it_for_one():

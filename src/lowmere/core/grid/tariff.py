@@ -134,6 +134,11 @@ class RoundInputs(msgspec.Struct, frozen=True):
         own = (span for each in self.site_limits or () if each.branch_id == branch_id for span in each.spans)
         return own if branch_id else self.export_caps or ()
 
+    @property
+    def limits_export(self) -> bool:
+        """Whether any cap on export is held by farms, or is a temporary one."""
+        return bool(self.export_caps) or any(each.direction == "export" for each in self.site_limits or ())
+
     def branches_with_export_caps(self) -> list[str]:
         """The branches that have any cap on export, usual or temporary."""
         return [each.branch_id for each in self.site_limits or () if each.branch_id]

@@ -27,7 +27,7 @@ from lowmere.core.grid.site import DAY, Feeder, Site
 from lowmere.core.grid.tariff import LATER_HORIZON, ChargeLimit, RoundInputs, SiteLimit
 from lowmere.core.limits.constraint import USED
 from lowmere.core.limits.envelope import ROUNDING
-from lowmere.core.limits.export import branch_export_alarms
+from lowmere.core.limits.export import branch_export_alarms, export_alarms
 from lowmere.core.limits.export_parts import due_parts
 from lowmere.core.limits.needed_solar import needed_solar_alarms, solar_needs
 from lowmere.core.limits.overrun import overrun_reserve_kw
@@ -46,7 +46,7 @@ class Links(NamedTuple):
 
 def for_farms(outlook: RoundInputs, feeder: Feeder, merge_state: bytes, links: Links) -> RoundInputs:
     """The operator's caps as farms are to hear them, given the check's state and who can hear them now."""
-    if not (feeder.branches or outlook.site_limits):
+    if not (feeder.branches or outlook.limits_export):
         return outlook
     state, summed = load_state(merge_state), feeder.tree.summed
     on_charging = _charge_limits(outlook, feeder, state)
@@ -65,12 +65,15 @@ def unheld_alarms(
     outlook: RoundInputs, heard: RoundInputs, feeder: Feeder, merge_state: bytes, links: Links
 ) -> tuple[Alarm, ...]:
     """Why farms may pass a cap on export, given the operator's `outlook`, which they have `heard` thus."""
-    if not (heard.site_limits or heard.charge_limits):
+    if not (heard.limits_export or any(not each.branch_id for each in heard.charge_limits or ())):
         return ()
     state = load_state(merge_state)
     holders = {limit.branch_id: own for limit, own in _site_limits(outlook, feeder, state, links)}
     # Before a round has asked them, no farm has a part, and so none is to be named.
     unheld = branch_export_alarms(feeder, state, outlook, holders) if state.peaks else ()
+    if outlook.export_caps and state.export_cap_kw is not None:
+        curtailing = tuple(site_id for site_id in state.curtailing if site_id not in links.unable)
+        unheld += export_alarms(feeder, replace(state, curtailing=curtailing), outlook)
     return *unheld, *needed_solar_alarms(feeder, state, heard)
 
 

@@ -179,7 +179,7 @@ def unleased_shares(feeder: Feeder, state: CheckState) -> Floats:
 
 def export_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs) -> tuple[Alarm, ...]:
     """Why the shares may not hold the export cap: solar that an import cap needs, or that nothing limits."""
-    shares = np.array([state.issued_export_shares[site.site_id] for site in feeder.installed_sites])
+    shares = np.array([state.issued_export_shares.get(site.site_id, 0.0) for site in feeder.installed_sites])
     caps_kw = outlook.export_caps_kw(usual_kw := feeder.export_cap_kw or 0.0)
     found = [*_not_curtailing(feeder, state, float(caps_kw.min()))]
     for name, needed_kw, sunny_kw in _needs(feeder, state):

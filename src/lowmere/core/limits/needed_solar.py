@@ -32,6 +32,7 @@ def solar_needs(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iter
     """What farms under a cap on export are told, for the day from now. Later the highest need holds."""
     own_limits = (each for each in outlook.site_limits or () if each.direction == "export")
     limited = {site_id for each in own_limits for site_id, _ in each.parts}
+    dark = _without_panels(state)
     capped = limited if feeder.export_cap_kw is None else {site.site_id for site in feeder.sites}
     for name, cap_kw, load_kw in _unsummed_loads_kw(feeder, state) if capped else ():
         cuts = [span for each, span in outlook.branch_caps if each == name]
@@ -43,7 +44,7 @@ def solar_needs(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iter
         yield from _told(name, rooms, parts)
     for name, packed in state.needed_solar_kw.items() if limited else ():
         sites, needed_kw = _curtailing(feeder, name), unpack(packed)[slots_from(outlook.now)]
-        whole_kw = sum(site.connection_kw[1] for site in sites if _has_panels(site.site_id, state))
+        whole_kw = sum(site.connection_kw[1] for site in sites if site.site_id not in dark)
         parts = ((s, s.connection_kw[1] / max(whole_kw, s.connection_kw[1])) for s in sites)
         rooms = [*_rooms(needed_kw, outlook.now), (outlook.now + DAY, NO_END, -float(needed_kw.max()))]
         yield from _told(name, rooms, (each for each in parts if each[0].site_id in limited))
@@ -52,9 +53,9 @@ def solar_needs(outlook: RoundInputs, feeder: Feeder, state: CheckState) -> Iter
 def unsummed_needs_kw(feeder: Feeder, state: CheckState) -> Floats:
     """Slot x installed farm: the solar that branches with no sum need of it, under their usual caps."""
     columns = {site.site_id: column for column, site in enumerate(feeder.installed_sites)}
-    needs_kw = np.zeros((DAY, len(columns)))
+    needs_kw, dark = np.zeros((DAY, len(columns))), _without_panels(state)
     for name, cap_kw, load_kw in _unsummed_loads_kw(feeder, state):
-        sunny = [columns[s.site_id] for s in _curtailing(feeder, name) if _has_panels(s.site_id, state)]
+        sunny = [columns[s.site_id] for s in _curtailing(feeder, name) if s.site_id not in dark]
         needs_kw[:, sunny] = np.maximum(needs_kw[:, sunny], (load_kw - cap_kw)[:, None])
     return needs_kw
 
@@ -66,9 +67,10 @@ def needed_solar_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs)
     now, by_farm, worst = outlook.now, outlook.limits_by_farm(), (0.5, "", "", 0.0, 0.0, 0)
     export_kw = {site.site_id: site.connection_kw[1] for site in feeder.installed_sites}
     has_share = lowest_kw(outlook.export_caps or (), now, DAY) >= outlook.export_limit_kw
+    dark = _without_panels(state)
     for need in needs:
         needed_kw = -lowest_kw(need.spans, now, DAY)
-        for site_id, _, part in (each for each in need.farms if _has_panels(each[0], state)):
+        for site_id, _, part in (each for each in need.farms if each[0] not in dark):
             most_kw = outlook.with_limits(by_farm[site_id]).site_limit_kw(site_id, "export", now, DAY)
             if need.summed_id not in ("", *feeder.tree.summed):  # Others' shares have their own alarm.
                 share = state.issued_export_shares.get(site_id, float(feeder.export_cap_kw is None))
@@ -95,7 +97,7 @@ def _unsummed_loads_kw(feeder: Feeder, state: CheckState) -> Iterator[tuple[str,
     rows = {site_id: row for row, site_id in enumerate(farms.site_ids)}
     shares_kw = [site.share_kw for site in feeder.installed_sites]
     peak_kw = np.where(farms.is_unheard, shares_kw, farms.highest_kw + farms.beyond_kw)[:, None]
-    has_panels = np.array([_has_panels(site_id, state) for site_id in rows], bool)[:, None]
+    has_panels = ~np.isin(farms.site_ids, list(_without_panels(state)))[:, None]
     usual_kw = np.where(has_panels, np.minimum(rise * farms.usual_kw, peak_kw), peak_kw)
     for branch in unsummed:
         own = feeder.on_branch(branch)
@@ -105,9 +107,9 @@ def _unsummed_loads_kw(feeder: Feeder, state: CheckState) -> Iterator[tuple[str,
         yield branch.branch_id, branch.cap_kw, (1 + feeder.losses) * (load_kw + stated_kw)
 
 
-def _has_panels(site_id: str, state: CheckState) -> bool:
+def _without_panels(state: CheckState) -> set[str]:
     """A farm whose inverter sleeps is `sunless` too, but has declared its hours of sun."""
-    return site_id in state.sun_hours or site_id not in state.sunless
+    return set(state.sunless) - state.sun_hours.keys()
 
 
 def _curtailing(feeder: Feeder, branch_id: str) -> list[Site]:

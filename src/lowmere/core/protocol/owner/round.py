@@ -185,7 +185,7 @@ class RoundMachine:
         if not (self._stated and (was := self.outlook)):
             return
         feeder, stated = self._stated
-        if stated.site_limits or (feeder.branches and feeder.export_cap_kw is not None):
+        if stated.limits_export or (feeder.branches and feeder.export_cap_kw is not None):
             outlook = for_farms(stated, feeder, self._publisher.trusted_state, self._links())
             self._put_in_force(feeder, outlook.with_charging_of(was))
 
