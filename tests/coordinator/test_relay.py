@@ -216,13 +216,25 @@ async def test_a_farm_cannot_greet_the_next_owner_with_another_card(scene):
     assert not farm.is_open and all(other.is_in for other in scene.farms[1:])
 
 
-async def test_an_error_over_one_farms_message_costs_only_that_farm_its_connection(scene, monkeypatch):
-    monkeypatch.setattr(ClockCheck, "heard", lambda *_: 1 / 0)
+async def test_a_farm_whose_every_message_makes_an_owner_fail_is_turned_away_and_the_rest_are_served(
+    scene, monkeypatch
+):
+    def heard(check, site_id, wall_s, heard=ClockCheck.heard):
+        return 1 / 0 if site_id == FARMS[0] else heard(check, site_id, wall_s)
+
+    monkeypatch.setattr("lowmere.replica.worker.resignations.RETAKE_S", 0)
+    monkeypatch.setattr(ClockCheck, "heard", heard)
+    fence = ownership(scene).fence
     scene.farms[0].say(Ping(1.0))
     await settle()
     scene.farms[3].say(Ack(0, 0))  # A ping that only tells the time waits, and shares this one's batch.
+    for _ in range(10):  # Each worker may fail once. Farms dial again meanwhile, as real ones would.
+        await scene.beats(4)
+        farms = [each if each.is_open else scene.connect("a", Farm(each.site_id)) for each in scene.farms]
+        scene.farms[:] = farms[: len(FARMS)]
     await settle()
-    assert [farm for farm in scene.farms if not farm.is_in] == scene.farms[:1]
+    assert [farm.site_id for farm in scene.farms if not farm.is_in] == [FARMS[0]]
+    assert ownership(scene).fence > fence and scene.farms[0].of_kind(Rejected)
 
 
 async def test_a_farm_on_another_wire_format_is_refused_counts_as_absent_and_is_listed(scene):

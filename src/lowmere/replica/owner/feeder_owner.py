@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -42,6 +43,7 @@ from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.owner.editions import Editions
 from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.owner.guard import Guard
 from lowmere.replica.owner.live_sum import LiveSum
 from lowmere.replica.owner.named_farms import NamedFarms
 from lowmere.replica.owner.operator_changes import OperatorChanges
@@ -60,6 +62,8 @@ log = logging.getLogger(__name__)
 
 CLOCK_LOOK_S = 0.25  # between looks at a clock that is in doubt, or that may have been set
 COUNT_S = 1.0  # A new owner keeps farms waiting this long for the last outcome, and then admits them without.
+
+T = TypeVar("T")
 
 
 class ClockWasSet(Exception):
@@ -101,6 +105,7 @@ class Owner:
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
+        self.guard = Guard(feeder_id, self._stop)
         self.live_loop = FeederLoop()
         self.welcome: Welcome | None = None
         self.round_delays = RoundDelays()
@@ -161,6 +166,7 @@ class Owner:
             parts = self.live_loop, lease, self._clock, self.datagrams, self.editions
             self.signals = signals = SignalSender(self.feeder_id, self.fence, self._own.key, *parts)
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.guard.watch())
                 counting = tasks.create_task(self._driver.count_at_takeover(machine, head))
                 await asyncio.wait([counting], timeout=COUNT_S)
                 self._count_clocks(machine)
@@ -184,12 +190,15 @@ class Owner:
         except* Fenced:
             log.info("feeder %s has another owner, or other replicas", self.feeder_id, extra=self.fields)
         finally:
-            self.machine = self.clock_check.machine = self.signals = None
+            self._stop()
             self.live_sum.end()
             self.loaded.set()
             self._on_change()  # First, so that relays keep the farms' connections for the next owner.
             for connection in self.connections.values():
                 connection.close()
+
+    def _stop(self) -> None:
+        self.machine = self.clock_check.machine = self.signals = self.live_sum.signals = None
 
     @property
     def is_upgraded(self) -> bool:
@@ -467,3 +476,12 @@ class Owner:
     def _now(self) -> float:
         """Wall time that doesn't jump."""
         return time.monotonic() + self.clock_check.first_offset_s
+
+
+def each_guarded(owners: Iterable[Owner | None], call: Callable[[Owner], T]) -> list[T]:
+    """Make a call into each of these owners, under its guard. Returns the results of those that worked."""
+    results = []
+    for owner in filter(None, owners):
+        with owner.guard:
+            results.append(call(owner))
+    return results

@@ -6,6 +6,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from functools import partial
 from typing import NoReturn
 
 from lowmere.core.protocol.codec import Malformed
@@ -15,6 +16,7 @@ from lowmere.core.protocol.meter_messages import (
     Directions,
     Excess,
     FeederReading,
+    FromMeter,
     MeterReceipt,
     MeterRefused,
     MeterRenewed,
@@ -24,7 +26,7 @@ from lowmere.core.protocol.meter_messages import (
 )
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.gateway import frame
-from lowmere.replica.owner.feeder_owner import Owner
+from lowmere.replica.owner.feeder_owner import Owner, each_guarded
 from lowmere.replica.ownership import placement
 from lowmere.replica.ownership.heartbeat import ClusterView
 from lowmere.replica.worker.relayed_session import RelayedSession
@@ -130,15 +132,15 @@ class MeterServer:
                 certificate = authority.renew(connection.site_id, connection.key, meter_of=meter.feeder_id)
                 connection.write(frame(MeterRenewed(certificate)))
             else:
-                if owner and isinstance(message, PastMean):
-                    owner.live_loop.read_mean(
-                        self._clock.now_s(), connection.site_id, message.covered_s, message.kw
-                    )
-                is_taken = isinstance(message, FeederReading | Excess) and self._take(meter, message)
+                owners = [self._owner_of(meter.feeder_id)]
+                is_taken = any(each_guarded(owners, partial(self._take, meter, message)))
                 connection.write(frame(MeterReceipt(self._clock.uptime_s(), is_taken)))
 
-    def _take(self, meter: _Meter, reading: FeederReading | Excess) -> bool:
-        if not (owner := self._owner_of(meter.feeder_id)):
+    def _take(self, meter: _Meter, reading: FromMeter, owner: Owner) -> bool:
+        if isinstance(reading, PastMean):
+            now_s, meter_id = self._clock.now_s(), meter.connection.site_id
+            owner.live_loop.read_mean(now_s, meter_id, reading.covered_s, reading.kw)
+        if not isinstance(reading, FeederReading | Excess):
             return False
         if isinstance(reading, Excess):
             return owner.live_sum.read_excess(reading, meter.connection.site_id)
@@ -194,7 +196,8 @@ class MeterServer:
     def _tell_owner(self, meters: Meters) -> None:
         """Tell the owner which meters are enrolled, so that it forgets what a revoked one read."""
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
-            owner.follow_meters(meters)
+            with owner.guard:
+                owner.follow_meters(meters)
 
     def _standby(self, view: ClusterView, feeder_id: str) -> placement.WorkerId | None:
         if not (owner := view.owners.get(feeder_id)):

@@ -17,7 +17,7 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link import messages as wire
 from lowmere.replica.link.gateway import frame
-from lowmere.replica.owner.feeder_owner import Owner, read_clocks
+from lowmere.replica.owner.feeder_owner import Owner, each_guarded, read_clocks
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.owner.roster_sync import key_refusal, refusal
 from lowmere.replica.owner.round_driver import FaultHook
@@ -200,7 +200,7 @@ class Worker:
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
             self.relays.pace([view.sizes.get(feeder_id, 0) for feeder_id in self._ownerships])
             self._inform(self.owners(), view)
-            verdicts = {owner.clock_check.farms_verdict() for owner in self.owners()}
+            verdicts = set(each_guarded(self.owners(), lambda owner: owner.clock_check.farms_verdict()))
             self._clock_judge.observe(view, read_clocks(self._clock), self._clock.uptime_s(), verdicts)
             self._clock_watch.look()
             self._resignations.review(view, self.owners())
@@ -293,29 +293,31 @@ class Worker:
         addresses = placement.addresses(each for each in view.missed if each.replica in names)
         delays = self._planner.round_delays(view)
         redial_s = placement.redial_within_s(sum(view.sizes.values()), timings.patience_s)
-        for owner in owners:
+
+        def inform(owner: Owner) -> None:
             owner.is_upgraded = view.is_upgraded
             owner.announce(Welcome(owner.fence, timings.patience_s, addresses, redial_s))
             clock = owner.clock_check
             owner.live_loop.doubt_clock(max(view.clock_error_s, clock.error_s()), clock.is_witnessed())
             owner.round_delays = delays.get(owner.feeder_id, owner.round_delays)
 
+        each_guarded(owners, inform)
+
     def _shed(self) -> None:
         sizes = self._view.sizes if self._view else {}
         if self._shedding.review(lambda: {each: sizes.get(each, 0) for each in self._ownerships}):
-            for owner in self.owners():
-                owner.datagrams.shed(owner.feeder_id in self._shedding.shed)
+            each_guarded(
+                self.owners(), lambda each: each.datagrams.shed(each.feeder_id in self._shedding.shed)
+            )
 
     def _take_changes(self, feeder_ids: Collection[str] | None) -> None:
         self._meters.notice(feeder_ids)
-        for owner in self.owners() if feeder_ids is None else filter(None, map(self._owner_of, feeder_ids)):
-            owner.notice()
+        each_guarded(self.owners() if feeder_ids is None else map(self._owner_of, feeder_ids), Owner.notice)
 
     def _take_votes(self, votes: list[Item]) -> None:
-        for owner in filter(None, (self._owner_of(layout.feeder_voted_on(each.key)) for each in votes)):
-            owner.votes.note_vote()
-        for owner in () if votes else self.owners():
-            owner.votes.note_gap()
+        voted_on = (self._owner_of(layout.feeder_voted_on(each.key)) for each in votes)
+        each_guarded(voted_on, lambda owner: owner.votes.note_vote())
+        each_guarded(() if votes else self.owners(), lambda owner: owner.votes.note_gap())
 
     def _is_clock_disputed(self) -> bool:
         return self._clock_judge.is_disputed(read_clocks(self._clock))
@@ -367,8 +369,9 @@ class Worker:
                     site_id, fingerprint, self._key_refusal(site_id, fingerprint)
                 )
             case wire.WrongFormat(site_id, fingerprint, format):
-                for owner in self.owners():
-                    note_other_format(owner, site_id, fingerprint, format)
+                each_guarded(
+                    self.owners(), lambda owner: note_other_format(owner, site_id, fingerprint, format)
+                )
 
     def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
         """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
@@ -387,6 +390,8 @@ class Worker:
                     await self._meters.converse(session.feeder_id, session)
                 case Renew() as renew:
                     await self._certificates.renew(session, session.key, renew)
+                case Hello() if self._resignations.is_suspect(session.site_id):
+                    session.reject(Rejected(0, "unknown", "its last message made the feeder's owner fail"))
                 case Hello() as hello if await self._admit(session, hello):
                     return
         except StoreUnavailable:
@@ -406,17 +411,20 @@ class Worker:
             await self._news.wait()
         if not owner or not is_ours():
             return False
-        await owner.roster_sync.catch_up(session, hello)
+        with owner.guard.taking_from(session.site_id):
+            await owner.roster_sync.catch_up(session, hello)
         if (
             session.has_ended or not is_ours()
         ):  # The farm may have a newer session, which must not be replaced.
             return False
-        if not refusal(owner.roster_sync.register, session):
-            self._resignations.arrived(owner, session.site_id)
-        if is_welcome := answer_hello(owner, session, hello, session.relay):
-            session.admit()
-            session.listen(owner)
-        return is_welcome
+        with owner.guard.taking_from(session.site_id):
+            if not refusal(owner.roster_sync.register, session):
+                self._resignations.arrived(owner, session.site_id)
+            if answer_hello(owner, session, hello, session.relay):
+                session.admit()
+                session.listen(owner)
+                return True
+        return False
 
     async def _confirm_for_check(self, owner: Owner, site_id: str) -> bool:
         """Whether a read shows that we still own. One is made only if a check is waiting for this farm."""

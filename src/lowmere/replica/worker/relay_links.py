@@ -199,13 +199,15 @@ class RelayLinks:
             for session in relay.sessions.values():
                 session.end()
             for owner in filter(None, map(self._owner_of, self._claims.fences)):
-                owner.relay_lost(relay.name)
+                with owner.guard:
+                    owner.relay_lost(relay.name)
 
     def _introduce(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
         for owner in filter(None, map(self._owner_of, feeder_ids)):
             self.on_owner()
-            owner.relay_linked(ShareHolder(relay.name, partial(self._ask, relay)))
-            owner.datagrams.link(relay.name, relay.link)
+            with owner.guard:
+                owner.relay_linked(ShareHolder(relay.name, partial(self._ask, relay)))
+                owner.datagrams.link(relay.name, relay.link)
 
     def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
         match message:
@@ -239,19 +241,14 @@ class RelayLinks:
     def _take_sums(self, relay: _LinkedRelay, batch: wire.ForOwner) -> None:
         if self._is_outdated(batch) or not (owner := self._owner_of(batch.feeder_id)):
             return
-        for message in batch.messages:
-            try:
+        with owner.guard:
+            for message in batch.messages:
                 owner.from_relay(relay.name, message)
-            except Exception:  # The link carries other feeders too.
-                log.exception("passing over a message from relay %s", relay.name, extra=owner.fields)
 
     def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:
         if (owner := self._owner_of(batch.feeder_id)) and not owner.datagrams.is_shed:
-            try:
-                with self.timing_ticks(len(batch.arrivals)):
-                    owner.take_datagrams(relay.name, batch.arrivals)
-            except Exception:  # The link carries other feeders too.
-                log.exception("passing over datagrams from relay %s", relay.name, extra=owner.fields)
+            with owner.guard, self.timing_ticks(len(batch.arrivals)):
+                owner.take_datagrams(relay.name, batch.arrivals)
 
     def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner | Arrivals) -> bool:
         return bool(session.fence) and self._claims.fences.get(session.feeder_id) != session.fence
@@ -259,6 +256,6 @@ class RelayLinks:
     async def _begin_safely(self, session: RelayedSession, first: bytes | Rejected | None) -> None:
         try:
             await self._begin(session, first)
-        except Exception:
+        except Exception:  # of a renewal, or of a meter's admission. Neither has touched an owner.
             log.exception("dropping the connection of %s", session.site_id)
             session.close()

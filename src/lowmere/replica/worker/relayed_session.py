@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import logging
 from collections.abc import Callable
 from typing import Protocol, cast
 
@@ -16,14 +15,15 @@ from lowmere.replica.link.gateway import RateLimitedLog, frame, unframe
 from lowmere.replica.link.greeting import read_message
 from lowmere.replica.link.messages import Admit, Attach, HangUp
 from lowmere.replica.link.peer import Peer, ShareHolder
-
-log = logging.getLogger(__name__)
+from lowmere.replica.owner.guard import Guard
 
 MAX_UNREAD_BYTES = 2**19  # from one peer, after which it is dropped
 
 
 class Listener(Protocol):
     """What takes a farm's messages as they come: its owner."""
+
+    guard: Guard
 
     def received(self, connection: Peer, message: FromFarm | Rejected) -> None:
         """Take a message."""
@@ -117,7 +117,8 @@ class RelayedSession:
     def set_silent(self, is_silent: bool) -> None:
         """Take the relay's word on whether the farm answers pings."""
         if self._listener:
-            self._listener.set_silent(self, is_silent)
+            with self._listener.guard:
+                self._listener.set_silent(self, is_silent)
 
     def count_held(self) -> None:
         """Note a message of the farm's that came by another way."""
@@ -129,18 +130,16 @@ class RelayedSession:
         listener, self._listener, self.has_ended = self._listener, None, True
         self._wake()
         if listener:
-            listener.left(self)
+            with listener.guard:
+                listener.left(self)
         self.on_received()
 
     def _pass_on(self, listener: Listener, data: bytes | Rejected) -> None:
         message = read_message(data)
         self.received += not isinstance(message, Ping)  # as the farm counts
         self.on_received()
-        try:
+        with listener.guard.taking_from(self.site_id):
             listener.received(self, message)
-        except Exception:  # One farm's message must not end the link that carries the others' (P7).
-            log.exception("dropping the connection of farm %s", self.site_id)
-            self.close()
 
     def _wake(self) -> None:
         if self._arrival and not self._arrival.done():

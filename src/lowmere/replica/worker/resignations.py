@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from weakref import WeakKeyDictionary
 
@@ -18,6 +19,8 @@ log = logging.getLogger(__name__)
 RETAKE_S = 5.0  # between a failure and the next worker's try, which may fail too
 # Only owning a feeder again can show that the fault is over, and if it isn't that may cost a round.
 REST_ROUNDS = 24
+# A farm whose message made an owner fail is turned away for so long, or it could do so without end (P7).
+SUSPECT_S = 600.0
 MAX_REASON = 200  # characters
 
 
@@ -29,6 +32,7 @@ class Resignations:
         self._clock = clock
         self._reach: WeakKeyDictionary[Owner, Reach] = WeakKeyDictionary()
         self._strays: dict[str, Stray] = {}  # for the next heartbeat
+        self._suspects_s: dict[str, float] = {}  # by farm: the uptime until which it is turned away
 
     async def run_owner(self, owner: Owner, settings: Settings) -> bool:
         """Run an owner, and return whether it failed. That, as in a rule, must not stop other feeders."""
@@ -36,10 +40,16 @@ class Resignations:
             await owner.run()
         except Exception as error:
             log.exception("feeder %s has failed, and is given up", owner.feeder_id, extra=owner.fields)
+            if owner.guard.suspect:
+                self._suspects_s[owner.guard.suspect] = self._clock.uptime_s() + SUSPECT_S
             await asyncio.sleep(RETAKE_S)
             self._resign(owner, settings, f"it failed with {_first_of(error)!r}")
             return True
         return False
+
+    def is_suspect(self, site_id: str) -> bool:
+        """Whether this farm's message has lately made one of our owners fail."""
+        return self._clock.uptime_s() < self._suspects_s.get(site_id, -math.inf)
 
     def arrived(self, owner: Owner, site_id: str) -> None:
         """Note that a farm has reached one of our owners."""
@@ -57,27 +67,31 @@ class Resignations:
 
     def review(self, view: ClusterView, owners: list[Owner]) -> None:
         """Resign the feeders that more farms could reach elsewhere, and forget what is old or disproved."""
-        now_s, round = time.monotonic(), view.settings.round_at(self._clock.now_s())
+        round = view.settings.round_at(self._clock.now_s())
         self.standing = {
             feeder_id: each
             for feeder_id, each in self.standing.items()
             if abs(round - each.round) < REST_ROUNDS and feeder_id in view.sizes
         }
         for owner in owners:
-            if not (machine := owner.machine) or not (register := owner.roster_sync.register):
-                continue
-            reach, earlier = self._reach.setdefault(owner, Reach()), self.standing.get(owner.feeder_id)
-            for replica, stray in view.strays:
-                site_id = stray.site_id
-                if site_id in register.sites and not key_refusal(register, site_id, stray.fingerprint):
-                    reach.strayed(now_s, [site_id], view.timings, replica)
-            cut_off = reach.cut_off(now_s, view.timings)
-            elsewhere = reach.most_at_one_replica(now_s, cut_off)
-            if elsewhere and is_out_of_reach(elsewhere, owner.in_touch() - cut_off):
-                if not earlier or earlier.fence != owner.fence:
-                    self._resign(owner, view.settings, f"{len(cut_off)} farms could not reach it")
-            elif earlier and machine.decided_round >= earlier.round:
-                del self.standing[owner.feeder_id]
+            with owner.guard:
+                self._review_reach(view, owner, time.monotonic())
+
+    def _review_reach(self, view: ClusterView, owner: Owner, now_s: float) -> None:
+        if not (machine := owner.machine) or not (register := owner.roster_sync.register):
+            return
+        reach, earlier = self._reach.setdefault(owner, Reach()), self.standing.get(owner.feeder_id)
+        for replica, stray in view.strays:
+            site_id = stray.site_id
+            if site_id in register.sites and not key_refusal(register, site_id, stray.fingerprint):
+                reach.strayed(now_s, [site_id], view.timings, replica)
+        cut_off = reach.cut_off(now_s, view.timings)
+        elsewhere = reach.most_at_one_replica(now_s, cut_off)
+        if elsewhere and is_out_of_reach(elsewhere, owner.in_touch() - cut_off):
+            if not earlier or earlier.fence != owner.fence:
+                self._resign(owner, view.settings, f"{len(cut_off)} farms could not reach it")
+        elif earlier and machine.decided_round >= earlier.round:
+            del self.standing[owner.feeder_id]
 
     def _resign(self, owner: Owner, settings: Settings, reason: str) -> None:
         log.warning("leaving feeder %s to another worker: %s", owner.feeder_id, reason, extra=owner.fields)

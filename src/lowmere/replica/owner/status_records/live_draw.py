@@ -17,7 +17,7 @@ from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.means import KEPT_INTERVALS
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
@@ -49,7 +49,7 @@ async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterab
             await recorder.record(list(owners()), only_news=True)
         except StoreUnavailable:
             pass
-        except Exception:  # Rounds matter more.
+        except Malformed:  # A stored record is damaged, which loading the feeder again would not mend.
             log.exception("can't record the feeders' real draw")
 
 
@@ -96,13 +96,21 @@ class DrawRecorder:
     async def record(self, owners: list[Owner], *, only_news: bool = False) -> None:
         """Store the present state of these owners' feeders: all, or those that have something new."""
         self._recordings = {owner: self._recordings[owner] for owner in owners if owner in self._recordings}
-        looks = (
-            self._record(owner, is_due)
-            for owner in owners
-            if (is_due := not only_news or self._is_due(owner)) or self._may_have_found(owner)
-        )
+        looks = []
+        for owner in owners:
+            with owner.guard:
+                if (is_due := not only_news or self._is_due(owner)) or self._may_have_found(owner):
+                    looks.append(self._guarded_record(owner, is_due))
         for failure in filter(None, await asyncio.gather(*looks, return_exceptions=True)):
             raise failure
+
+    async def _guarded_record(self, owner: Owner, is_due: bool) -> Malformed | None:
+        with owner.guard:
+            try:
+                await self._record(owner, is_due)
+            except Malformed as error:
+                return error
+        return None
 
     def _may_have_found(self, owner: Owner) -> bool:
         """With no meter, findings come with the farms' sums and their signals, or when one is overdue."""

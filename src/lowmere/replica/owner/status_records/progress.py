@@ -4,6 +4,7 @@ No round waits for these records or reads them. Lose them, and they are made aga
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import Counter
@@ -11,7 +12,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec import Struct
 
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.owner.phases import Phase
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.replica.owner.feeder_owner import Owner
@@ -72,17 +73,19 @@ async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]])
     recorders: dict[Owner, ProgressRecorder] = {}
 
     async def record(owner: Owner) -> None:
-        try:
-            await recorders[owner].record()
-        except StoreUnavailable:
-            pass
-        except Exception:  # Rounds matter more.
-            log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
+        with contextlib.suppress(StoreUnavailable), owner.guard:
+            try:
+                await recorders[owner].record()
+            except Malformed:  # A stored record is damaged, which loading the feeder again would not mend.
+                log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
 
     while True:
         await asyncio.sleep(EVERY_S)
         recorders = {owner: recorders.get(owner) or ProgressRecorder(client, owner) for owner in owners()}
-        due = [owner for owner, recorder in recorders.items() if recorder.has_news]
+        due = []
+        for owner, recorder in recorders.items():
+            with owner.guard:
+                due += [owner] * recorder.has_news
         for first in range(0, len(due), AT_ONCE):  # Farms' messages get through in between.
             await asyncio.gather(*map(record, due[first : first + AT_ONCE]))
 
