@@ -139,6 +139,7 @@ class Feeder:
         """Every session ends. Farms go on reporting to their relays."""
         self.fence += 1
         self.owner = OwnerLiveSum(OwnerStart("f", 0, 0), self.now_s)
+        self.owner.outbox = list  # It stands for no owner, so it says nothing.
 
     def new_owner(self, clock_ahead_s: float = 0.0, replays: bool = True, relays=RELAYS) -> None:
         """Replace the owner, with one that has links to these relays. No farm has a session with it yet."""

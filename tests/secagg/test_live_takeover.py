@@ -188,8 +188,13 @@ def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(rel
     feeder.asked.update({relay: AskedTick() for relay in restarted})
     feeder.link_delays_s = lambda relay: [2.0] * (len(relays) > 1)  # A lone relay never answers.
     take_over(feeder, 0.5, relays=relays)
-    first = asked + 1 + (len(relays) == 1 or restarted == "abc")  # With no majority's word it skips a number.
-    assert [each.tick for each in feeder.run(2.4)] == [first, first + 1]
+    if len(relays) > 1 and restarted != "abc":
+        assert [each.tick for each in feeder.run(2.4)] == [asked + 1, asked + 2]
+    else:  # With no majority's word it deals afresh, for ticks that the last owner had no pads for.
+        last = feeder.record.epochs[-1].terms.first_tick + EPOCH_TICKS - 1
+        for farm in feeder.farms:
+            feeder.connect(farm)
+        assert len(readings := feeder.run(4.4)) >= 2 and readings[0].tick > last
     assert_one_entry_a_tick(feeder)
 
 
@@ -208,11 +213,30 @@ def test_an_owner_that_is_cut_off_with_its_own_relay_in_mid_tick_gives_no_second
 def test_an_owner_that_never_reached_most_relays_and_its_successor_give_no_two_sums_of_one_tick():
     feeder = running(ticks=3.5)
     feeder.new_owner(relays=RELAYS[:1])
+    for farm in feeder.farms:
+        feeder.connect(farm)
     feeder.run(2.7)
     assert feeder.read_s[-1] > feeder.now_s - TICK_S / 2
     del feeder.last_relayed[next(farm.site_id for farm in feeder.others() if farm.relay != "a")]
     take_over(feeder, 2, relays=RELAYS[1:])
     assert feeder.run(2)
+    assert_one_entry_a_tick(feeder)
+
+
+def test_an_owner_that_hears_only_farms_which_are_ticks_behind_its_predecessor_sums_none_of_its_ticks():
+    feeder = running(48)
+    feeder.link_delays_s = lambda relay: [0.0] * (relay != "c")
+    feeder.datagram_delays_s = lambda farm, told: [0.0] * (farm.relay != "c" or type(told) is TickReport)
+    for _ in range(3):  # Each is an early tick, of which the farms of one relay hear nothing.
+        feeder.owner._begin_early_tick(feeder.now_s)
+        feeder._flush()
+        feeder.run(0.15)
+    feeder.link_delays_s, feeder.datagram_delays_s = lambda relay: [0.0], lambda farm, told: [0.0]
+    take_over(feeder, 0.2, relays=["c"])
+    feeder.run(0.1)
+    for farm in feeder.farms:
+        feeder.connect(farm)
+    assert feeder.run(4)
     assert_one_entry_a_tick(feeder)
 
 

@@ -59,6 +59,8 @@ def test_a_new_owner_asks_nothing_of_a_tick_that_the_last_one_brought_forward_un
     for relay in restarted:
         feeder.asked[relay] = AskedTick()
         feeder.owner.relay_linked(feeder.now_s, relay)
+    for farm in feeder.farms:  # With no majority's word it deals afresh, which takes sessions.
+        feeder.connect(farm)
     assert feeder.run(1)[0].tick > early.tick
     assert_exact(feeder)
     assert_one_entry_a_tick(feeder)

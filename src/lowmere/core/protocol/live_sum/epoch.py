@@ -1,7 +1,7 @@
 """One epoch of the live sum at the owner: it tags stocks that pass, and sums the reports that use them."""
 
 import secrets
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -186,6 +186,15 @@ class Epoch:
         """Whether no section would be left out for too few fresh reports."""
         ages = self.ages(tick)
         return np.array_equal(summable_ages(ages, self.plan.ranges.sections), ages)
+
+    def would_gain_a_section(self, tick: int, awaited: Iterable[str]) -> bool:
+        """Whether these farms' reports would let a section be summed that can't be without them."""
+        if not len(sections := self.plan.ranges.sections):
+            return False
+        hoped = (ages := self.ages(tick)).copy()
+        hoped[[self._places[each] for each in awaited if each in self._places]] = 0
+        summed, could_be = (set(sections[summable_ages(each, sections) == 0]) for each in (ages, hoped))
+        return not could_be <= summed
 
     def ask(self, tick: int, taken_s: float) -> bool:
         """Ask the keepers to total the farms' last reports. False if too few are fresh."""

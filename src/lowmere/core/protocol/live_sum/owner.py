@@ -63,9 +63,7 @@ class OwnerLiveSum:
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._send)
-        self._asked = AskedTicks(
-            now_s if start.record.epochs else -math.inf, start.majority, start.record.reserved
-        )
+        self._asked = AskedTicks(start.majority, start.record.reserved)
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s = math.inf
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
@@ -241,10 +239,15 @@ class OwnerLiveSum:
         """Go on with the last owner's epochs, or else deal afresh. False while it is too soon to tell."""
         plan, record = inherited.plan, inherited.record
         is_ours = not plan or context_of(self._cluster, plan) == record.context
+        if is_ours and inherited.awaits_relays(now_s, self._asked):
+            return False
+        is_ours = is_ours and self._asked.is_known
         clock = inherited.clock(now_s) if is_ours else None
         if is_ours and not clock and not inherited.is_in_vain(now_s):
             return False
         self._inheritance = None
+        if not self._asked.is_known:
+            self._asked.assume_all_of(record)
         self.deals.follow(plan)
         if clock and (plan := self.deals.plan):
             self._clock = clock
@@ -326,6 +329,10 @@ class OwnerLiveSum:
     def _can_sum_every_section(self) -> bool:
         return self.deals.epochs[0].can_sum_every_section(self._clock.tick)
 
+    def _lacks_a_section(self) -> bool:
+        """Whether a branch would get no signal, though the farms that are still awaited would give it one."""
+        return self.deals.epochs[0].would_gain_a_section(self._clock.tick, self._wait.awaited)
+
     def _send_timing(self, now_s: float, site_ids: list[str]) -> None:
         next_ms, epochs = int(1000 * (self._clock.next_s - now_s)), self.deals.epochs
         names = tuple(epoch.terms.epoch for epoch in epochs)
@@ -336,10 +343,10 @@ class OwnerLiveSum:
         in_use = self.deals.epochs[:1]
         if not self.deals.epochs or self._clock.tick <= self._asked.last:
             self._wait.end()
-        elif not self.may_ask() or not self._asked.is_known(self._clock):
+        elif self._wait.may_linger(now_s) and self._lacks_a_section():
+            self._wait.go_on(now_s)
+        elif not self.may_ask():
             self._wait.due_s = now_s + RETRY_S
-        elif self._asked.pass_over(self._clock):
-            self._begin_early_tick(now_s)
         elif not self._asked.reserve(self._clock.tick):
             self._wait.hold()
         elif self.deals.ask(min(self._clock.began_s, now_s)):

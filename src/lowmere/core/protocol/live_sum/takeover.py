@@ -2,31 +2,34 @@
 
 import math
 
-from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.core.protocol.live_sum.messages import Ready, TickReport
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.record import SumRecord
 from lowmere.core.protocol.live_sum.tick import TickClock
 from lowmere.core.protocol.relay.messages import Asking, Reserved, Resume, TickFromRelay, ToRelay
 from lowmere.core.secagg.keepers import MIN_SUM
+from lowmere.core.secagg.live.shares import EPOCH_TICKS
 from lowmere.core.secagg.live.values import TICK_S
 
 REPLAY_S = 0.5  # from the takeover, for relays to replay their farms' last reports
 FIRST_WAIT_S = 3.0  # into its first tick, for the farms of a lost relay to try another
+VOUCH_S = 3 * TICK_S  # at most, for relays that are linked to say which ticks were asked about
 SILENT_S = TICK_S + FIRST_WAIT_S  # with sessions but no reports, after which no farm's timer is running
 
 
 class AskedTicks:
-    """Keeps two owners from asking the keepers about one tick (P5): see relay/ticks.py."""
+    """Keeps two owners from asking the keepers about one tick (P5): see relay/ticks.py.
 
-    def __init__(self, took_over_s: float, majority: int, stored: int) -> None:
-        """`took_over_s` is -inf if no earlier owner stored an epoch. `majority` is of the replicas.
+    Every tick is first reserved, by a majority of the replicas' relays or in the store. So a new owner that
+    has read the store, and heard from a majority that remember, knows of them all. Only then does it go on
+    with the last owner's epochs. Otherwise it deals its own, and numbers its ticks after all of theirs.
+    """
 
-        `stored` is the last tick that an earlier owner reserved in the store.
-        """
+    def __init__(self, majority: int, stored: int) -> None:
+        """`majority` is of the replicas. `stored` is the last tick that an owner reserved in the store."""
         self.last = stored  # that any owner is known to have asked about
         self.to_store = self.stored = stored  # for the next owner; and what the store has taken of that
-        self._began_s, self._majority = took_over_s, majority
+        self._majority = majority
         self._relays: dict[str, None] = {}
         self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
         self._wanted, self._reserved = 0, set[str]()  # a tick, and the replicas that have reserved it for us
@@ -53,26 +56,26 @@ class AskedTicks:
             if answer.tick != self._wanted:  # which we may have told it of ourselves
                 self.last = max(self.last, answer.tick)
 
-    def is_known(self, clock: TickClock) -> bool:
-        """Whether a majority has told us of earlier owners' ticks, or this one began after their leases."""
-        return len(self._answered) >= self._majority or clock.began_s >= self._began_s + OVERLAP_S
+    @property
+    def is_known(self) -> bool:
+        """Whether a majority has told us of earlier owners' ticks."""
+        return len(self._answered) >= self._majority
 
-    def pass_over(self, clock: TickClock) -> bool:
-        """Count as asked a tick that `is_known` only by its time, if that is too close. True if it was.
+    @property
+    def may_become_known(self) -> bool:
+        """Whether enough of the linked relays have yet to answer for that."""
+        unanswered = {relay.partition("/")[0] for relay in self._relays} - self._reached
+        return len(self._answered | unanswered) >= self._majority
 
-        The last owner may have begun it up to a tick sooner, unknown to the farms that we take the time from.
-        It can't have asked about the next one, so that may begin at once.
-        """
-        if len(self._answered) >= self._majority or clock.began_s - TICK_S >= self._began_s + OVERLAP_S:
-            return False
-        self.last, self._began_s = clock.tick, -math.inf
-        return True
+    def assume_all_of(self, record: SumRecord) -> None:
+        """Count as asked every tick that the last owner's epochs have a pad for."""
+        self.last = max(self.last, *(each.terms.first_tick + EPOCH_TICKS - 1 for each in record.epochs))
 
     def reserve(self, tick: int) -> bool:
         """Ask every relay for this tick, once. Returns whether a majority of the replicas have given it.
 
-        An owner that has never reached so many, as behind a firewall, needs all that it has reached. The next
-        owner may hear only from the others, so it needs the store too.
+        An owner that has never reached so many, as behind a firewall, has inherited no epoch. So only its
+        successors could ask about its ticks, and it reserves them in the store.
         """
         if tick != self._wanted:
             self._wanted, self._reserved = tick, set()
@@ -80,7 +83,7 @@ class AskedTicks:
         if len(self._reached) >= self._majority:
             return len(self._reserved) >= self._majority
         self.to_store = max(self.to_store, tick)
-        return self.stored >= tick and len(self._reserved) >= len(self._reached)
+        return self.stored >= tick
 
     def outbox(self) -> list[tuple[str, ToRelay]]:
         """Each message to send since the last call, with its relay."""
@@ -99,6 +102,7 @@ class Inheritance:
             str, tuple[TickReport, float]
         ] = {}  # each farm's newest, and when it reached a relay
         self._stocked: set[str] = set()  # the farms that have greeted us with tags
+        self._began_s = now_s
         self.due_s = self._replayed_s = now_s + REPLAY_S
         self._give_up_s = math.inf
 
@@ -123,9 +127,17 @@ class Inheritance:
         recent = [(report.tick, at_s) for report, at_s in self.reports.values() if now_s < at_s + SILENT_S]
         return TickClock.of_reports(now_s, recent) if len(recent) >= MIN_SUM else None
 
+    def awaits_relays(self, now_s: float, asked: AskedTicks) -> bool:
+        """Whether to wait for word of the last owner's ticks. If so, sets `due_s` for the next look."""
+        until_s = self._began_s + (VOUCH_S if asked.may_become_known else FIRST_WAIT_S)
+        if is_waiting := not asked.is_known and now_s < until_s:
+            self.due_s = min(until_s, now_s + REPLAY_S)
+        return is_waiting
+
     def is_in_vain(self, now_s: float) -> bool:
         """Whether the farms have lost their stocks or their timers. Sets `due_s` for the next look."""
         if now_s < self._replayed_s:
+            self.due_s = self._replayed_s
             return False
         if len(self.greetings) >= MIN_SUM:
             is_stocked = 2 * len(self._stocked) >= len(self.greetings)

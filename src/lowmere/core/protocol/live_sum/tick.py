@@ -9,6 +9,7 @@ from lowmere.core.secagg.live.values import TICK_S
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has reported.
 # Once only this part is missing, it waits so long, unless one of them needed longer in the last tick.
 LAST_FEW, BRIEF_S = 0.02, 0.1
+LINGER_S = 3.0  # more, for a branch that lacks a few reports. By then their farms have repeated them.
 EARLY_S = 0.25  # by which a report may beat our own timer
 
 
@@ -48,7 +49,7 @@ class ReportWait:
 
     def __init__(self) -> None:
         self.due_s, self._is_open, self.is_held = math.inf, False, False
-        self._awaited: set[str] = set()
+        self.awaited: set[str] = set()
         self._few = 0.0
         self._until_s = self._brief_until_s = math.inf  # the end of the wait; and of that for the last few
         # The farms whose reports came after that, but in time: in this tick, and in the last.
@@ -58,28 +59,32 @@ class ReportWait:
     def begin(self, until_s: float, awaited: set[str]) -> None:
         """Wait for these farms' reports of a new tick."""
         self.due_s, self._until_s, self._is_open, self.is_held = until_s, until_s, True, False
-        self._awaited, self._few = awaited, LAST_FEW * len(awaited)
+        self.awaited, self._few = awaited, LAST_FEW * len(awaited)
         self._brief_until_s, self._were_slow, self._slow = math.inf, self._slow, set()
 
     def came(self, now_s: float, site_id: str, can_sum_every_section: Callable[[], bool]) -> None:
         """Stop waiting for this farm."""
         if self._brief_until_s < now_s <= self._until_s:
             self._slow.add(site_id)
-        was_waiting = bool(self._awaited)
-        self._awaited.discard(site_id)
+        was_waiting = bool(self.awaited)
+        self.awaited.discard(site_id)
         if not self._is_open:
             return
-        if not self._awaited:  # Reports that nobody awaited come in bunches.
+        if not self.awaited:  # Reports that nobody awaited come in bunches.
             self.due_s = min(self.due_s, now_s if was_waiting else now_s + BRIEF_S)
-        elif len(self._awaited) <= self._few:
+        elif len(self.awaited) <= self._few:
             self._brief_until_s = min(self._brief_until_s, now_s + BRIEF_S)
-            is_sooner = self._brief_until_s < self.due_s and self._awaited.isdisjoint(self._were_slow)
+            is_sooner = self._brief_until_s < self.due_s and self.awaited.isdisjoint(self._were_slow)
             if is_sooner and can_sum_every_section():
                 self.due_s = self._brief_until_s
 
+    def may_linger(self, now_s: float) -> bool:
+        """Whether it is worth waiting longer for any farm."""
+        return bool(self.awaited) and now_s < self._until_s + LINGER_S
+
     def go_on(self, now_s: float) -> None:
         """Wait for more reports, since there are too few for a sum."""
-        self.due_s = now_s + REPORT_WAIT_S if self._awaited else math.inf
+        self.due_s = now_s + REPORT_WAIT_S if self.awaited else math.inf
 
     def look_again(self, now_s: float) -> None:
         """Try once more to close a tick that has waited for all its reports in vain."""
