@@ -51,7 +51,7 @@ class Chain:
 
     def take_over(self, now_s: float, fence: int) -> list:
         """Returns what the relays replay to the new owner."""
-        self.fence, self.owner = fence, FarmRoutes(FEEDER, fence)
+        self.fence, self.owner = fence, FarmRoutes(FEEDER, fence, now_s + OWNER_AHEAD_S)
         self.owner.register({NAME: SITE})
         replayed = [(r, each) for r, book in self.books.items() for each in book.replay(now_s, FEEDER)]
         for relay, arrival in replayed:

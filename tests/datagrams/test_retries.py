@@ -109,3 +109,23 @@ def test_a_farm_is_silent_within_twelve_seconds_but_not_for_one_lost_report(is_c
         chain.farm.machine.retry(now_s + 0.9)
         chain.carry(now_s + 0.9, chain.farm.machine.outbox())
     assert chain.owner.silent == ({SITE} if is_cut else set())
+
+
+@pytest.mark.parametrize("phase_s", PHASES_S)
+def test_a_farm_whose_router_drops_only_outgoing_udp_reports_over_its_connection_in_that_tick(phase_s):
+    (chain := settled(phase_s)).drops_udp = True
+    chain.run(60, 61, phase_s)
+    chain.owner.look(61 + OWNER_AHEAD_S)  # Its answer comes by the last report's route.
+    chain.run(61, 63, phase_s)
+    assert Path("a", is_tls=True) in [path for _, path in chain.sent]
+    assert not chain.run(63, 120, phase_s)
+
+
+def test_retries_that_mend_lost_signals_leave_the_budget_for_a_failure():
+    chain = settled()
+    for now_s in range(60, 660, 20):
+        chain.carry(now_s, chain.farm.report(now_s))
+        chain.signal(now_s + 0.5)
+        chain.replies()  # which are lost
+        assert not chain.run(now_s + 1, now_s + 20)
+    assert chain.farm.machine.retries._saved > MOST_SAVED - 3

@@ -159,6 +159,11 @@ class Faults:
         yield
         self._loop.loss = 0.0
 
+    async def drop_datagrams(self, chance: float) -> Spell:
+        self._loop.udp.dropped = chance
+        yield
+        self._loop.udp.dropped = 0.0
+
     async def slow_store(self, by_s: float) -> Spell:
         self._world.store.slow_by_s = by_s
         yield

@@ -171,3 +171,13 @@ def test_a_shed_feeder_is_named_in_status_and_is_signalled_again_with_no_deal(mo
         assert not any(isinstance(message, PadStock) for message in said)
 
     run(visit, round_s=3600)
+
+
+@pytest.mark.parametrize("kind", ["no meter", "two meters", "branches"])
+def test_no_grant_lapses_while_three_datagrams_in_ten_are_lost(kind):
+    async def visit(world: World) -> None:
+        await until_all_have_every_key(world)
+        await world.faults.play(Fault(0, "drop_datagrams", "", 0.3, math.inf))
+        assert not sum(map(len, await watch(lambda: unsignalled(world), 300)))
+
+    run(visit, kind=kind, round_s=3600, beat_s=2)

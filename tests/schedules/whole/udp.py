@@ -31,6 +31,7 @@ class Port:
 class Udp:
     def __init__(self, loop: "NetworkLoop", seed: int) -> None:
         self.blocked = Counter[Machine]()  # whose firewalls drop all UDP
+        self.dropped = 0.0  # the chance that a datagram is lost, though connections lose nothing
         self._loop, self._seed, self._numbers = loop, seed, itertools.count(FIRST_CLIENT_PORT)
         self._ports: dict[tuple[str, int], Port] = {}
         self._lines: dict[tuple[str, str], tuple[random.Random, float]] = {}  # with each one's latency
@@ -55,6 +56,8 @@ class Udp:
             rng = random.Random(f"{self._seed} udp {line}")
             self._lines[line] = rng, 10 ** rng.uniform(-2.3, -1)
         (rng, latency_s), chance = self._lines[line], self._loop.loss
+        if self.dropped and rng.random() < self.dropped:
+            return
         for _ in range((rng.random() >= chance) + (rng.random() < chance)):
             late_s = LATEST_S * rng.random() ** 4 if rng.random() < chance else 0.0
             arguments = sender, address, data

@@ -39,7 +39,7 @@ class DatagramLink:
         """`register` gives the present one; or None while no farm may be served."""
         self._feeder_id, self._fence, self._clock = feeder_id, fence, clock
         self._own, self._read_register = own, register
-        self.routes = FarmRoutes(feeder_id, fence)
+        self.routes = FarmRoutes(feeder_id, fence, clock.uptime_s())
         self.on_traffic: Callable[[str, list[Arrival] | Replies], None] | None = None  # for a simulation
         self.is_shed = False
         self._register: Register | None = None

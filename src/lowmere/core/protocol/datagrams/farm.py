@@ -77,6 +77,7 @@ class FarmDatagrams:
         self._requests: dict[bytes, _Request] = {}  # that may still be answered, by hint, oldest first
         self._report = _Report()  # the last
         self._is_report_heard = False
+        self._answer = b""  # the last, as a keeper
         self._signal: Signal | None = None  # the newest
         self._signalled_s = -math.inf
         self._pong = Pong()
@@ -113,7 +114,9 @@ class FarmDatagrams:
     def answer(self, now_s: float, path: Path, payload: bytes) -> None:
         """Send a keeper's answer, by the path of the question. The owner asks again if it is lost."""
         self.retries.keeps(now_s)
-        self._send(now_s, path, _Report(payload))
+        for each in self.retries.for_an_answer(path, is_repeat=payload == self._answer):
+            self._send(now_s, each, _Report(payload))
+        self._answer = payload
 
     def ask(self, now_s: float, payload: bytes) -> None:
         """Send the owner a question, by the best path that has lately answered, and over any connection."""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from lowmere.core.control.grant import LIFE_S
 from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import REORDERING, ROUTE_LIFE_S, Arrival, Replies, receipt_of
@@ -23,6 +24,8 @@ SAME_TICK_S = 0.8 * TICK_S  # Replies go by every route that a farm used so long
 # Another computer with a farm's keys is served once the first has no session, and has been silent for so
 # long that it is absent from the live sum. Otherwise both could use a grant that was counted once.
 OTHER_BOOT_S = (LATE_TICKS + 2) * TICK_S
+# From one boot's signal until another boot may have one: its life, a sample, and an old owner's lease.
+GRANT_ENDS_S = LIFE_S + 6
 IDLE_AFTER_S = PERIOD_S + 1  # with no signal for any farm, after which each request is answered at once
 CROSSING_S = 0.5  # A request that lacks a signal so soon after it may only have crossed it on the way.
 OVERDUE_S = TICK_S + 0.25  # since a farm's last datagram
@@ -49,6 +52,7 @@ class _Farm:
     newest: int = -1  # counter
     routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
     signalled: _Signalled | None = None
+    signals_from_s: float = -math.inf  # Until then, another boot may hold a grant.
     has_session: bool = False
     is_expected: bool = False  # It sends datagrams, and was not overdue at the last look.
     is_rerouting: bool = False  # Its relay has been lost, so it will ask another for its next signal.
@@ -57,8 +61,8 @@ class _Farm:
 class FarmRoutes:
     """Takes farms' datagrams from any relay, and addresses the replies. Times are the owner's uptime."""
 
-    def __init__(self, feeder_id: str, fence: int) -> None:
-        self._feeder_id, self._fence = feeder_id, fence
+    def __init__(self, feeder_id: str, fence: int, took_over_s: float = -math.inf) -> None:
+        self._feeder_id, self._fence, self._took_over_s = feeder_id, fence, took_over_s
         self._sites: Mapping[bytes, str] = {}  # by name
         self._farms: dict[str, _Farm] = {}
         self._unanswered: dict[str, None] = {}  # the farms that have had no signal since their last datagram
@@ -77,7 +81,7 @@ class FarmRoutes:
     def greeted(self, now_s: float, site_id: str, boot: bytes) -> None:
         """Serve the boot that has just been given the farm's session. With none, serve only that session."""
         if site_id not in self._farms or self._farms[site_id].boot != boot:
-            self._farms[site_id] = _Farm(boot, now_s)
+            self._serve(site_id, boot, now_s)
         self._farms[site_id].heard_s, self._farms[site_id].has_session = now_s, True
         self._expect(site_id)
         self._farms[site_id].is_expected = bool(boot)
@@ -96,7 +100,9 @@ class FarmRoutes:
             return None
         farm = self._farms.get(site_id)
         if not farm or (farm.boot != boot and not farm.has_session and heard_s > farm.heard_s + OTHER_BOOT_S):
-            farm = self._farms[site_id] = _Farm(boot, heard_s)
+            farm = self._serve(site_id, boot, heard_s)
+        if farm.boot != boot:
+            self._note_other_boot(farm, heard_s)
         if farm.boot != boot or counter <= farm.newest - REORDERING:
             return None
         is_new = not farm.routes or now_s >= farm.heard_s + ROUTE_LIFE_S
@@ -130,7 +136,11 @@ class FarmRoutes:
     def can_signal(self, now_s: float, site_id: str) -> bool:
         """Whether a signal would get to this farm: at once, or when it has found another relay."""
         farm = self._farms.get(site_id)
-        return bool(farm and (farm.routes or farm.is_rerouting) and now_s < farm.heard_s + ROUTE_LIFE_S)
+        return bool(
+            farm
+            and (farm.routes or farm.is_rerouting)
+            and farm.signals_from_s <= now_s < farm.heard_s + ROUTE_LIFE_S
+        )
 
     def send(self, now_s: float, site_ids: Iterable[str], payload: bytes) -> list[str]:
         """Send these farms a payload that is no signal. Returns those that have no route."""
@@ -182,6 +192,21 @@ class FarmRoutes:
             (relay, Replies(self._feeder_id, self._fence, payload, is_signal, requests))
             for (relay, payload, is_signal), requests in outbox.items()
         ]
+
+    def _serve(self, site_id: str, boot: bytes, heard_s: float) -> _Farm:
+        """Serve this boot in place of any other. It may be a copy on another computer, beside that one."""
+        last, farm = self._farms.get(site_id), _Farm(boot, heard_s)
+        if last:
+            ends_s = last.signalled.at_s + GRANT_ENDS_S if last.signalled else -math.inf
+            farm.signals_from_s = max(last.signals_from_s, ends_s)
+            self._note_other_boot(farm, last.heard_s)
+        self._farms[site_id] = farm
+        return farm
+
+    def _note_other_boot(self, farm: _Farm, heard_s: float) -> None:
+        """The last owner may have signalled any boot that was running when we took over."""
+        if heard_s > self._took_over_s - OVERDUE_S:
+            farm.signals_from_s = max(farm.signals_from_s, self._took_over_s + GRANT_ENDS_S)
 
     def _expect(self, site_id: str) -> None:
         farm = self._farms[site_id]

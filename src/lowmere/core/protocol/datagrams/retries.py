@@ -2,8 +2,9 @@
 
 While answers come, a report goes by one path: the best that has lately answered. UDP to the replica that
 holds the farm's TLS connection is best, then that connection, then UDP to any other replica. Once an answer
-is overdue, the report is repeated to the others, until the grant would have lapsed. Retries come out of a
-budget, so that they can't multiply an overload.
+is overdue, the report is repeated over the connection and to the others, until the grant would have lapsed.
+Retries come out of a budget, so that they can't multiply an overload. Those that bring a signal at once
+are refunded: they have mended a loss, and steady loss would otherwise leave nothing for a failure.
 """
 
 import math
@@ -16,6 +17,7 @@ from lowmere.core.live.regulator import PERIOD_S
 RETRY_AFTER_S = 12.0, 14.5, 17.0, 22.0, 24.0  # from the last answer. The next report falls in the long gap.
 REPLICAS_PER_RETRY = 2  # so that two retries reach all of five
 LATELY_S = 3.0  # A path that has answered within this time is the only one that a retry needs.
+REFUND_S = 1.0  # within which a signal must follow a retry
 LOST_AFTER_S = 0.5  # A report is lost if an answer that comes so long after it is to an earlier one.
 # Retries that an answered report earns, and that can be saved up. The loss of two replicas takes about 12.
 EARNED, MOST_SAVED = 0.5, 15.0
@@ -41,6 +43,7 @@ class Retries:
         self._repeat_s = math.inf  # of a report that was lost
         self._may_repeat = False  # Each only once: on a slow path, every answer is to an earlier report.
         self._saved = MOST_SAVED
+        self._last_retry = -math.inf, 0  # when it was made, and what it took from the budget
         self._detours = 0  # reports in a row that could not go by the best path
 
     @property
@@ -89,17 +92,20 @@ class Retries:
 
     def retry(self, now_s: float) -> list[Path]:
         """The paths on which to repeat the last report, once `due_s` has come."""
-        best = self._best_since(now_s - LATELY_S)
+        best, connection = self._best_since(now_s - LATELY_S), self._home_paths()[1:]
         if now_s >= self._repeat_s:
             self._repeat_s, self._may_repeat = math.inf, False
-            return [best] if best else []
+            paths = list(dict.fromkeys([*connection, *filter(None, [best])]))
+            return paths if len(paths) < 2 else paths[:1] + self._afford(now_s, paths[1:])
         is_first = not self._attempts
         self._attempts = sum(now_s >= self._waiting_since_s + wait_s for wait_s in RETRY_AFTER_S)
         if now_s >= self._waiting_since_s + LIFE_S:  # The program was paused.
             return []
-        if best:
-            return self._afford(now_s, [best])
-        return self._afford(now_s, [*self._home_paths()[1:] * is_first, *self._next(REPLICAS_PER_RETRY)])
+        # A reply shows only that the way back works: it may be to an earlier report.
+        others = [best] if best else self._next(REPLICAS_PER_RETRY)
+        saved, paths = self._saved, self._afford(now_s, list(dict.fromkeys(connection * is_first + others)))
+        self._last_retry = now_s, round(saved - self._saved)
+        return paths
 
     def for_a_question(self, now_s: float) -> list[Path]:
         """The paths of a question that a reply has prompted."""
@@ -118,7 +124,9 @@ class Retries:
         is_lost = self._may_repeat and not is_current
         self._repeat_s = max(now_s, self._reported_s + LOST_AFTER_S) if is_lost else math.inf
         if is_signal:
-            self._signalled_s = now_s
+            self._signalled_s, (retried_s, spent) = now_s, self._last_retry
+            self._saved = min(self._saved + spent * (now_s < retried_s + REFUND_S), MOST_SAVED)
+            self._last_retry = -math.inf, 0
         if is_signal or now_s >= self._signalled_s + LIFE_S:
             self._waiting_since_s, self._attempts = now_s, 0
             self._addresses.sort(key=path.address.__eq__)
@@ -126,6 +134,10 @@ class Retries:
     def keeps(self, now_s: float) -> None:
         """Note that the farm has answered as a keeper. Its feeder needs it, so it then retries for free."""
         self._kept_s = now_s
+
+    def for_an_answer(self, asked_by: Path, *, is_repeat: bool) -> list[Path]:
+        """The paths of a keeper's answer. If it is asked again, its first was lost."""
+        return list(dict.fromkeys([asked_by, *self._home_paths()[1:] * is_repeat]))
 
     def _home_paths(self) -> list[Path]:
         return [Path(self._home), Path(self._home, True)] if self._home in self._addresses else []
