@@ -41,7 +41,7 @@ class Rig:
     def __init__(self):
         self.worker_clock, self.meter_clock = SetClock(1_000_000, 50), SetClock(1_003_600, 7_777)
         self.read, self.enrolments = [], {"main": MeterEnrolment()}
-        self.loaded = asyncio.Event()
+        self.loaded, self.guard = asyncio.Event(), contextlib.nullcontext()
         self.loaded.set()
         self.machine, self.excesses = object(), []
         self.gaps_s, self.means = [], []

@@ -79,18 +79,19 @@ class FarmRoutes:
             farm.routes = {way: r for way, r in farm.routes.items() if self.site_of(r.header) == site_id}
 
     def greeted(self, now_s: float, site_id: str, boot: bytes) -> None:
-        """Serve the boot that has just been given the farm's session. With none, serve only that session."""
+        """Serve the boot that has just been given the farm's session. A session with none has no ticks."""
+        if not boot:
+            return
         if site_id not in self._farms or self._farms[site_id].boot != boot:
             self._serve(site_id, boot, now_s)
         self._farms[site_id].heard_s, self._farms[site_id].has_session = now_s, True
         self._expect(site_id)
-        self._farms[site_id].is_expected = bool(boot)
 
     def left(self, now_s: float, site_id: str) -> None:
         """Note that a farm's session has ended, and so has its TLS connection."""
         if farm := self._farms.get(site_id):
             farm.routes = {way: route for way, route in farm.routes.items() if not way[1]}
-            farm.heard_s, farm.has_session = farm.heard_s if farm.boot else now_s, False
+            farm.has_session = False
 
     def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
         """The site that a datagram speaks for; None if it may speak for none."""
