@@ -21,10 +21,12 @@ from lowmere.core.protocol.live_sum.messages import (
     TickReport,
     TickTiming,
 )
+from lowmere.core.protocol.live_sum.takeover import AskedTicks
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, Ranges
+from tests.open_bugs import still_open
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, RELAYS, Feeder
 from tests.secagg.test_live_hostile import only
 from tests.secagg.test_live_sum import assert_exact, longest_gap_s
@@ -394,3 +396,31 @@ def test_replicas_see_nothing_in_reports_that_stocks_had_not_shown_them_but_a_va
             assert abs(np.corrcoef(ciphers >> bit & 1, clue)[0, 1]) < 5 / np.sqrt(len(ciphers))
     stored = encode(feeder.record)
     assert not any(masked[:SLOT_BYTES] in stored for masked in stocks.values())
+
+
+@still_open("a relay keeps its reservations in memory")
+def test_a_relay_that_restarts_between_two_owners_questions_reserves_the_tick_for_only_one():
+    relays = {name: AskedTick() for name in RELAYS}
+
+    def exchange(owner: AskedTicks) -> None:
+        for relay, question in owner.outbox():
+            owner.answered(relay, relays[relay].from_owner(question))
+
+    def linked_to(names: str) -> AskedTicks:
+        owner = AskedTicks(majority=2, stored=0)
+        for name in names:
+            owner.relay_linked(name)
+        exchange(owner)
+        return owner
+
+    def reserves(owner: AskedTicks, tick: int) -> bool:
+        owner.reserve(tick)
+        exchange(owner)
+        return owner.reserve(tick)
+
+    old = linked_to("abc")
+    reserves(old, 7)
+    old.relay_lost("c")
+    new, is_olds = linked_to("bc"), reserves(old, 8)
+    relays["b"] = AskedTick()
+    assert not (is_olds and new.is_known and reserves(new, 8))
