@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY
-from lowmere.core.protocol.messages import SiteConfig
+from lowmere.core.protocol.messages import Rejected, SiteConfig
 from lowmere.farm import round_client
 from lowmere.runtime.clock import WallClock
 from tests.farm.rig import CEILING_KW, NOW, SITE, Rig, flat
@@ -88,3 +88,22 @@ async def test_under_an_unchecked_cap_the_fallback_allowance_binds_where_the_sha
     rig.open(2, cap_kw=750, prices=PRICES)
     await rig.run(30)
     assert max(rig.draws_kw) == pytest.approx(CEILING_KW, abs=0.5)
+
+
+async def test_a_slow_clock_that_was_slewed_right_is_believed_after_a_new_greeting(tmp_path, monkeypatch):
+    rig, hang_ups = await charging(tmp_path), []
+    client = rig.program.round_client
+    monkeypatch.setattr(client.link, "hang_up", lambda: hang_ups.append(client.hello()))
+    rig.open(2, prices=PRICES, skew_s=-135)
+    assert client.clock_is_wrong
+    client._fresh_until_s = 0.0
+    for _ in range(2):  # The second answers the greeting.
+        rig.open(3, prices=PRICES)
+    assert len(hang_ups) == 1 and not client.clock_is_wrong
+
+
+async def test_a_farm_that_is_turned_away_for_good_stops_charging(tmp_path):
+    rig = await charging(tmp_path)
+    rig.program.round_client.link._take_refusal("a", Rejected(0, "unknown", "not on the roster", True))
+    await rig.run(30)
+    assert rig.battery_kw <= 0

@@ -3,6 +3,7 @@
 import itertools
 import math
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ from lowmere.replica.api.farms import remove_farm
 from lowmere.replica.api.new_caps import NO_END, NewTemporaryCap
 from lowmere.replica.owner.status_records.farm_reports import Report, ReportGroup
 from lowmere.store.audit import cap_id
+from lowmere.store.credentials import NEW, put_enrolments
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
 from tests.deployment.test_sudden_caps import KEYS, NOW_S, backup_of, caps_of, founded, orders_of
@@ -245,3 +247,24 @@ async def test_a_cap_is_cancelled_by_its_own_id_though_anothers_begins_alike():
     assert list(await caps_of(call)) == [other]
     await cancel_cap(call, "feeder", cap_id(other)[:6])
     assert not await caps_of(call)
+
+
+@pytest.mark.parametrize(
+    ("enrolment", "is_refused"),
+    [(NEW, False), (replace(NEW, held_kw=10.0), True), (replace(NEW, key=b"key", revoked=True), True)],
+    ids=["not joined", "moved here", "revoked"],
+)
+async def test_a_limit_on_a_farm_with_no_keys_is_listed_as_not_held(enrolment, is_refused):
+    put = put_enrolments("feeder", {IDS[1]: enrolment})
+    (call := await coop()).client.put(put.key, put.value)
+    cap = NewTemporaryCap(5, site_id=IDS[1])
+    if is_refused:
+        with pytest.raises(UserError, match="no keys here"):
+            await add_cap(call, "feeder", cap)
+    await add_cap(call, "feeder", cap, insist=is_refused)
+    assert "no keys here" in (await list_caps(call, "feeder"))[0].unheld
+
+
+def test_a_limit_that_no_farm_could_read_is_refused():
+    with pytest.raises(msgspec.ValidationError, match="cap_kw"):
+        msgspec.convert({"cap_kw": 3.5e38, "site_id": IDS[1]}, NewTemporaryCap)

@@ -308,7 +308,7 @@ class Session:
         self.trouble, self.refusal = f"{address} turned us away: {refusal.detail}", refusal
         log.error("%s", self.trouble)
         if refusal.is_shut_out:  # Only a later outcome ends the fallback, and it will hear none.
-            self._handler.hear(messages.FallBack(0))
+            self._handler.hear(messages.SHUT_OUT)
 
     def _take_welcome(self, address: str, welcome: messages.Welcome) -> None:
         if not self.owner:

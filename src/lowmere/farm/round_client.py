@@ -342,7 +342,8 @@ class RoundClient:
         skew_s, is_fresh = time.time() - opened.sent_s, WallClock().uptime_s() < self._fresh_until_s
         if skew_s - self.skew_s > FRESH_S and not is_fresh:
             # It may have waited on a full link, or while we were paused.
-            if skew_s > MAX_SKEW_S:  # The `Open` that answers a new greeting will decide.
+            # A slew moves the uptime too, so a slow clock that was slewed right looks the same.
+            if skew_s > MAX_SKEW_S or self.skew_s < -MAX_SKEW_S:  # A new greeting's `Open` will decide.
                 self.link.hang_up()
                 return
             skew_s = skew_s if self._true_boot_s is None else self.skew_s

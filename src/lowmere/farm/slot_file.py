@@ -18,6 +18,7 @@ LARGE_SLOT_BYTES = 128 * 2**10  # with room for an outcome that lists every farm
 _SMALL, _LARGE = (0, SLOT_BYTES), (2 * SLOT_BYTES, 2 * SLOT_BYTES + LARGE_SLOT_BYTES)  # offsets
 _CHECKSUM_BYTES = 32
 _HEADER = struct.Struct("<QI")  # after the checksum: the save's number, and the length of what follows
+MOST_BYTES = LARGE_SLOT_BYTES - _CHECKSUM_BYTES - _HEADER.size  # of contents
 
 
 class _Slot(NamedTuple):
@@ -37,7 +38,7 @@ class SlotFile:
         """Write and sync new contents. Raises OSError, leaving the last ones in place."""
         newest = self.newest()
         slot = _slot_bytes(newest.number + 1 if newest else 0, data)
-        if len(slot) > LARGE_SLOT_BYTES:
+        if len(data) > MOST_BYTES:
             raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
         offset = offset_after(newest, len(slot))
         was_synced, self._is_synced = self._is_synced and newest is not None, False

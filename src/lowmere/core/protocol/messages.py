@@ -342,6 +342,9 @@ class FallBack(Message, frozen=True):
     round: Number
 
 
+SHUT_OUT = FallBack(0)  # what a farm tells itself when it is turned away for good. It goes by identity.
+
+
 class NewRoundInputs(Message, frozen=True):
     """Prices and caps that no `Open` has brought. A farm steers by them, but never checks with them."""
 

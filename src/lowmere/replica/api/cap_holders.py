@@ -1,7 +1,7 @@
 """Whether the farms that must hold a cap by themselves will: one on export, or on a single site."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from lowmere.core.grid.cap_schedule import Direction
@@ -12,10 +12,13 @@ from lowmere.core.protocol.messages import NO_SOLAR_LIMIT
 from lowmere.core.protocol.records import Head
 from lowmere.replica.owner.status_records.farm_reports import SOFTWARE, Report, read_reports
 from lowmere.store.client import Client, read_record
+from lowmere.store.credentials import NEW, Register, read_register
 from lowmere.store.layout import FeederKeys
 
 _BEFORE_SITE_LIMITS = re.compile(r"0\.[0-6]\b")  # Lowmere's versions
 _LIMIT_FAULT = "limit"  # of a farm that is in shadow mode, or that can't curtail
+# In place of the reports of farms that can hear no cap.
+NOT_JOINED, SHUT_OUT = Report("", ("not joined",)), Report("", ("shut out",))
 
 
 def unable_farms(reports: Mapping[str, Report]) -> dict[str, Report]:
@@ -32,7 +35,17 @@ async def read_unable(client: Client, feeder: Feeder, now: int) -> dict[str, Rep
     head = await read_record(client, FeederKeys(feeder.feeder_id).head, Head)
     unproved = unproved_in_sun(feeder, load_state(head.merge_state), now) if head else ()
     reported = unable_farms(await read_reports(client, feeder.feeder_id))
-    return dict.fromkeys(unproved, Report(SOFTWARE, ("solar",))) | reported
+    register = await read_register(client, feeder.feeder_id)
+    deaf = dict(_deaf_farms(register)) if register else {}
+    return dict.fromkeys(unproved, Report(SOFTWARE, ("solar",))) | reported | deaf
+
+
+def _deaf_farms(register: Register) -> Iterator[tuple[str, Report]]:
+    """The installed farms with no keys that work here. One that was moved has brought a share along."""
+    for site_id in (each for each, site in register.sites.items() if site.installed):
+        enrolment = register.of(site_id)
+        if enrolment.revoked or enrolment.key == NEW.key:
+            yield site_id, SHUT_OUT if enrolment.revoked or enrolment.held_kw else NOT_JOINED
 
 
 class Holders(NamedTuple):
@@ -51,7 +64,11 @@ class Holders(NamedTuple):
         obstacle = next(filter(None, obstacles), "")
         if is_one_site and not (obstacle or sites[0].installed):
             obstacle = f"{sites[0].site_id} has no controller yet, so nothing holds its limit."
-        curtailing = tuple(site for site in reported if site.installed and site.curtails)
+        curtailing = tuple(
+            site
+            for site in reported
+            if site.installed and site.curtails and unable[site.site_id] != NOT_JOINED
+        )
         return cls(is_one_site, uncurtailed_kw(sites), obstacle, curtailing)
 
     def why_unheld(self, direction: Direction, cap_kw: float) -> str:
@@ -70,6 +87,8 @@ def _obstacle(site_id: str, report: Report, is_one_site: bool) -> str:
     """A farm whose battery is steered, and that reports `limit`, lacks only a limit on its solar."""
     if _BEFORE_SITE_LIMITS.match(report.software):
         return f"{site_id} runs Lowmere {report.software}, and holds this only once upgraded."
+    if report in (NOT_JOINED, SHUT_OUT):
+        return f"{site_id} has no keys here, and holds this only once it has joined." * is_one_site
     is_unsteered = _LIMIT_FAULT in report.faults and report.response_s == 0
     return f"{site_id} reports that it can't hold a limit of its own." * (is_one_site and is_unsteered)
 

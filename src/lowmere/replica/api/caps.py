@@ -16,7 +16,7 @@ from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
-from lowmere.replica.api.cap_holders import holders_of, read_unable
+from lowmere.replica.api.cap_holders import NOT_JOINED, holders_of, read_unable
 from lowmere.replica.api.feeders import named_feeders, read_settings
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
@@ -112,6 +112,7 @@ async def _add(
     unable = {}
     if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
         unable = await read_unable(call.client, feeder, new[0].announced)
+        unable = {name: each for name, each in unable.items() if each != NOT_JOINED}  # It may be set ahead.
     refuse_doubts((doubt for each in asked for doubt in new_caps.doubts(each, feeder, unable)), insist)
 
     before = caps_in(stored, now := new[0].announced)

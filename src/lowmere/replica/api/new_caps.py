@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.cap_schedule import CapSchedule, Direction
 from lowmere.core.grid.plausibility import Doubt, temporary_cap_doubts
-from lowmere.core.grid.site import Feeder
+from lowmere.core.grid.site import Amount, Feeder
 from lowmere.core.grid.time import CAP_STEP_S, NO_END
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, target_problem, usual_cap_kw
 from lowmere.errors import UserError
@@ -27,7 +27,7 @@ LAST_YEAR = 9999  # A time in it means "never", and may not fit the calendar in 
 class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
     """A lower cap for a feeder, a branch or one site, for a time. It has `cap_kw` or a `schedule`."""
 
-    cap_kw: Annotated[float, Meta(ge=0)] | None = None  # 0 on a feeder's or a branch's import is 1 kW
+    cap_kw: Amount | None = None  # 0 on a feeder's or a branch's import is 1 kW
     start: Time | None = None  # None: now
     end: Time | None = None  # None: until it is cancelled
     branch_id: str = ""  # empty: the whole feeder, or one site

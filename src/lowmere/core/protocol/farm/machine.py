@@ -14,6 +14,7 @@ from lowmere.core.protocol.farm.state import Clocks, Dispatch, Identity, Reactio
 from lowmere.core.protocol.farm.trust import Trust
 from lowmere.core.protocol.live_sum.farm import FarmLiveSum
 from lowmere.core.protocol.messages import (
+    SHUT_OUT,
     Absence,
     Check,
     FallBack,
@@ -163,6 +164,8 @@ class FarmMachine:
                 self.keeper.meet(message.cards)
             case FallBack():
                 self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
+                if message is SHUT_OUT:  # It may be on another feeder now, where its allowance means nothing.
+                    self.limits.check_refusal = "it is revoked, or no longer on this feeder's roster"
             case Signal():
                 self.battery.signal.heard(moment.uptime_s, message)
                 self.note_pause()
