@@ -5,11 +5,13 @@ quorum. The file is outside the data folder, so an old or empty disk there bring
 """
 
 import fcntl
+import hashlib
 import os
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from lowmere.core.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.runtime.files import write_atomically
@@ -57,6 +59,16 @@ class MemberList(Struct, frozen=True):
         return MemberList(self.number + 1, tuple(peers), tuple(former), self.order and self._names())
 
 
+class _Checksummed(MemberList, frozen=True):
+    """A member list as it is saved."""
+
+    sha256: str | None = None
+
+
+def _checksum(member_list: MemberList) -> str:
+    return hashlib.sha256(encode_json(member_list)).hexdigest()
+
+
 class PushMemberList(Struct, frozen=True, tag=True):
     """A command from one supervisor to another that has an older list: adopt this one."""
 
@@ -70,7 +82,12 @@ UNKNOWN = -1
 def read_member_list(config: MemberConfig) -> MemberList:
     """The saved list, or else the config's peers. Raises SetupError if the file can't be opened."""
     try:
-        return decode_json(Path(config.member_list_file).read_bytes(), MemberList)
+        data = Path(config.member_list_file).read_bytes()
+        member_list = decode_json(data, MemberList)
+        # Sound copies of the same number would never replace a damaged one. Older files have no checksum.
+        if decode_json(data, _Checksummed).sha256 not in (None, _checksum(member_list)):
+            raise Malformed("its checksum is wrong")
+        return member_list
     except FileNotFoundError:
         return MemberList(0 if config.is_founder else UNKNOWN, config.peers)
     except (OSError, NewerFormat) as error:
@@ -85,7 +102,9 @@ def save_member_list(config: MemberConfig, member_list: MemberList) -> None:
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         fcntl.flock(folder, fcntl.LOCK_EX)  # Both would use the same temporary file.
-        write_atomically(path, encode_json(member_list))
+        write_atomically(
+            path, encode_json(_Checksummed(**asdict(member_list), sha256=_checksum(member_list)))
+        )
     finally:
         os.close(folder)
 
