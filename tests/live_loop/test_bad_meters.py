@@ -9,6 +9,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.arrays import unpack
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, decided, sound
+from tests.open_bugs import still_open
 
 ALLOWANCE_KW = 200.0 * 1.01  # the model's, and the noise of farms' meters
 MOMENTS = [0, 5, 20, 60, 400, 850, 880, 895]
@@ -141,6 +142,17 @@ def test_a_frozen_meter_that_noise_hides_through_a_small_step_causes_no_breach_a
         assert "main does not follow" in feeder.alarm_text and not feeder.releases_awards
         feeder.run(240)
         assert feeder.worst_mean < 1
+
+
+@still_open("the loop takes a small step back before a comparison can show it")
+def test_a_frozen_meter_is_found_at_a_step_of_a_twentieth_of_the_cap():
+    for seed in range(10):
+        feeder = after(1200, seed=seed)
+        feeder.meters["main"] = FAILURES["frozen"]
+        for step_kw in 0, 50:
+            feeder.other_kw += step_kw
+            feeder.run(120)
+        assert "main does not follow" in feeder.alarm_text
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from lowmere.core.protocol.meter_answers import MeterAnswers
 from lowmere.core.protocol.meter_messages import Compare, answer_to
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel, longest_over_s
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 
 @pytest.fixture(autouse=True)
@@ -141,6 +142,15 @@ def test_load_that_is_over_the_cap_by_itself_and_that_only_meters_see_is_nearly_
         feeder = under_absent_farms_load(60.0, seed)
         assert longest_over_s(feeder.run(2700), 1.03) <= 60 and feeder.worst_mean < 1.005
         assert max(feeder.charged_kw) <= 0
+
+
+@pytest.mark.slow
+@still_open("the time that checking meters take to confirm an overload is not made up for")
+def test_an_overload_that_only_meters_see_and_that_batteries_can_cover_ends_under_the_cap():
+    for seed in range(40):
+        feeder = under_absent_farms_load(60.0, seed)
+        feeder.run(2700)
+        assert feeder.worst_mean < 1
 
 
 @pytest.mark.parametrize("load_kw", [1140.0, 1450.0])
@@ -306,6 +316,23 @@ def test_a_farm_that_hides_load_from_one_meter_causes_no_breach(hidden_kw, from_
     feeder.want[0], feeder.load_kw[0], feeder.added_kw[0] = 0, feeder.load_kw[0] + hidden_kw, -hidden_kw
     feeder.run(2700 - from_s)
     assert feeder.worst_mean < 1
+
+
+def with_a_low_meter_and_a_liar():
+    feeder = with_one_meter()
+    feeder.gains["main"], feeder.want[0] = 0.7, 0
+    feeder.load_kw[0], feeder.added_kw[0] = feeder.load_kw[0] + 285.0, -285.0
+    feeder.run(1800)
+    return feeder
+
+
+def test_a_low_lone_meter_lets_a_farm_that_hides_load_pass_the_cap_by_less_than_the_guard():
+    assert with_a_low_meter_and_a_liar().worst_mean < 1 + 300 / CAP_KW
+
+
+@still_open("a lone meter that reads a third low is never found, and goes on vouching")
+def test_a_low_lone_meter_frees_no_guard_for_a_farm_that_hides_load():
+    assert with_a_low_meter_and_a_liar().worst_mean < 1
 
 
 @pytest.mark.parametrize("gain", [-1.0, 0.0, 0.67, 0.85, 1.3])
