@@ -278,7 +278,9 @@ async def test_farms_that_change_keys_in_the_middle_of_a_check_are_not_blamed(co
                 del controller.hear
                 if controller is controllers[0]:
                     return None  # The check waits for it, and so stays open.
-                asyncio.get_running_loop().call_later(0.02, rotator._use_keys_on_disk)
+                asyncio.get_running_loop().call_later(
+                    0.02, asyncio.ensure_future, rotator._use_keys_on_disk()
+                )
             return RoundClient.hear(controller, message)
 
         for controller, rotator in made:
