@@ -8,7 +8,7 @@ Date: 2027-01-10. Area: store. Test: `tests/store/test_copied_versions.py`.
 |---|---|
 | Run the open round again, so that farms send again | Tried, in a few lines of the restore. Farms already resend when a round opens again. The test of the open round passed, but two others failed: a round that had published was run again |
 | Copy the updates too, and go on from them | Not built. It must also go on with the same round, so it fails in the same way |
-| Publish nothing until a copy holds it, as a lone replica does | That would make either one safe. But rounds would stop whenever the shares fail, which [was turned down](an-outside-copy.md) |
+| Publish nothing until a copy holds it, as a lone replica does | That would make either one safe. But rounds would stop whenever the shares fail, which [was turned down](../fixes/store/copies-that-lagged.md) |
 | Decide the round as refused, and list its updates as counted | It changes only the record, which may then be false |
 | **Skip the round** | kept |
 
