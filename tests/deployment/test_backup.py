@@ -26,7 +26,7 @@ class Watch:
     def __init__(self, farms) -> None:
         self._farms, self.policies = farms, {}
         for farm in farms:
-            farm._on_saved = self._saved
+            farm.instructions._on_saved = self._saved
 
     def _saved(self, outcome) -> None:
         self.policies.setdefault(outcome.version, set()).add(policy_sha256(outcome.policy))

@@ -165,7 +165,7 @@ async def test_no_version_gets_two_policies(coop):
     async with running(coop, *farms.values()) as controllers, thief.listening(), thief.store() as store:
         await publishes(coop, controllers)
         for controller in controllers:
-            controller._on_saved = note
+            controller.instructions._on_saved = note
 
         # With its own key alone, offered twice, and with honest signatures of another outcome.
         victim = controllers[0]
