@@ -194,6 +194,36 @@ def test_no_block_of_the_feeders_days_is_published_twice_so_two_versions_show_no
     ]
 
 
+def blocks_that_change(coop, first, **run):
+    second = np.frombuffer(coop.run(**run).policy.extension.feeder_days, np.uint8)
+    return set(np.flatnonzero((first != second) & (first > 0)).tolist())
+
+
+@pytest.mark.parametrize("hour", [9, 10, 23])
+@pytest.mark.parametrize("has_state", [True, False])
+def test_the_hours_before_a_days_first_version_are_not_published_again(hour, has_state):
+    demand_kw = steady_kw()
+    demand_kw[0] *= 10
+    coop = Coop(demand_kw=demand_kw)
+    coop.now += 4 * hour
+    first = np.frombuffer(coop.run().policy.extension.feeder_days, np.uint8)
+    coop.now, coop.state = START + DAY - 4, coop.state * has_state
+    later = range(START + 4 * hour, START + DAY) if has_state else ()
+    assert blocks_that_change(coop, first, left_out=[0]) == {
+        at % WEEK // BLOCK for at in later if not at % BLOCK
+    }
+    assert all(coop.policy.extension.feeder_days)
+
+
+def test_going_back_to_a_version_with_no_forecaster_does_not_publish_the_week_again():
+    demand_kw = steady_kw()
+    demand_kw[0] *= 10
+    coop = Coop(demand_kw=demand_kw)
+    first = np.frombuffer(coop.run().policy.extension.feeder_days, np.uint8)
+    coop.policy = STARTING_POLICY
+    assert first.all() and not blocks_that_change(coop, first, left_out=[0])
+
+
 def test_a_co_op_whose_farms_are_all_new_shares_their_shape_after_a_day():
     demand_kw = daily_shape_kw()
     demand_kw[:, :WEEK] = np.nan

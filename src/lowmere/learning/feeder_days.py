@@ -24,16 +24,18 @@ DOUBT = 0.6  # of a guess: its standard error at a time of day that has never be
 _QUANTILES = np.array([NormalDist().inv_cdf((day + 0.5) / WEEK_DAYS) for day in range(WEEK_DAYS)])[:, None]
 
 
-def feeder_days(days_kw: Floats, shares_kw: Floats, now: int, earlier: bytes, earlier_day: int) -> bytes:
+def feeder_days(days_kw: Floats, shares_kw: Floats, now: int, earlier: bytes, earlier_at: int) -> bytes:
     """From a sum in interval `now`: its days' demand by block, and the shares that each block is of.
 
-    Blocks from before the UTC day on which the `earlier` week was summed stay as that has them.
+    Blocks that began before interval `earlier_at`, when the `earlier` week was summed, stay as it has them.
+    A block that `now` cuts in two holds parts of two days, so it is left unread for a later sum.
     """
     steps = np.rint(STEPS * days_kw / np.maximum(shares_kw, 1e-9)).clip(1, 255) * (shares_kw > 0)
     starts = now - WEEK + DAY * np.arange(WEEK_DAYS)[:, None] + (np.arange(0, DAY, BLOCK) - now) % DAY
     week, blocks = _bytes_of(earlier).copy(), starts % WEEK // BLOCK
-    is_new = (starts >= earlier_day * DAY) | (week[blocks] == 0)
-    week[blocks[is_new]] = steps[is_new]
+    is_new = (starts >= earlier_at) | (week[blocks] == 0)
+    is_whole = (now - starts - 1) % DAY >= BLOCK - 1
+    week[blocks[is_new]] = (steps * is_whole)[is_new]
     return week.tobytes()
 
 

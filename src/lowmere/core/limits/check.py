@@ -24,7 +24,7 @@ from lowmere.core.limits import alarms
 from lowmere.core.limits.alarms import on_branch
 from lowmere.core.limits.bids import NO_SALE, absorbs_for, at_step, with_price
 from lowmere.core.limits.branch_parts import once_heard
-from lowmere.core.limits.constraint import ConstraintCheck, import_cap
+from lowmere.core.limits.constraint import ConstraintCheck, design_shift, import_cap
 from lowmere.core.limits.discharge import required_discharge, standing_sum
 from lowmere.core.limits.envelope import (
     ROUNDING,
@@ -43,8 +43,9 @@ from lowmere.core.limits.export import (
     with_export_shares,
     with_issued_shares,
 )
-from lowmere.core.limits.gaps import Gaps
+from lowmere.core.limits.gaps import NO_GAPS, Gaps
 from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.load_shape import LoadShape, Shaping, next_shape
 from lowmere.core.limits.reserve import FarmBounds, farm_bounds
 from lowmere.core.limits.scales import BID_SPAN
 from lowmere.core.limits.sections import Sections
@@ -109,6 +110,8 @@ class _Part(NamedTuple):
     last_sum: LastSum | None  # before this round
     totals: int  # how many sections are in its sum. Each has its own noise.
     parent: int  # the place of the part above it, which comes earlier
+    shape: LoadShape | None  # after this round
+    shaping: Shaping
 
 
 class _Sale(NamedTuple):
@@ -165,7 +168,8 @@ def check_round(
             excess_kw = parts[0].summed.latest_excess_kw(outlook.now)
             limit = replace(limit, absorbs=absorbs_for(excess_kw, feeder.cap_kw, noise_kw))
         if feeder.export_cap_kw is not None:
-            limit = replace(limit, export_room=pack(export_room(feeder, farms, parts[0].summed.load_kw)))
+            load_kw = parts[0].shaping.expected_kw(parts[0].summed.load_kw)
+            limit = replace(limit, export_room=pack(export_room(feeder, farms, load_kw)))
     needed_kw = {
         # The export cap yields to load that was measured or stated, and not to connections.
         each: part.check.needed_solar_kw(part.read, feeder.uninstalled_peak_kw is not None)
@@ -184,6 +188,7 @@ def check_round(
             each: _worst_days(part, each, state, noise_kw)
             for each, part in zip(["", *ids], parts, strict=True)
         },
+        load_shapes={each: part.shape for each, part in zip(["", *ids], parts, strict=True) if part.shape},
         sold_kw=whole.sold_kw,
         usual_price=limit.usual_price,
         branches_sold_kw={each: own.sold_kw for each, own in branches.items()},
@@ -239,9 +244,15 @@ def _parts(
         unsummed = unsummed_load(bounds, lacking.among(members), summed, last_sum, limit.cap_kw)
         if not inside.any():  # No version can be published, and the live loop keeps room for that one farm.
             unsummed = unsummed._replace(heard_kw=unsummed.declared_kw)
-        check = ConstraintCheck(limit, own, bounds, is_in, summed, held, unsummed, overstated_kw)
+        in_sum = {each: gaps.get(each, NO_GAPS) for each in compress(bounds.site_ids, is_in)}
+        new = LoadShape.of(outlook.now, in_sum, summed.load_kw, summed.worst_day_kw(design_shift(own)))
+        shape, shaping = next_shape(state.load_shapes.get(name), new if unsummed.has_readings else None)
+        of_sum = shaping if in_sum else Shaping()  # Declared peaks have no detail to hide.
+        check = ConstraintCheck(limit, own, bounds, is_in, summed, held, unsummed, overstated_kw, of_sum)
         totals = len(set(sections.numbers[members & inside]))
-        return _Part(own, caps, bounds, is_in, read, summed, unsummed, check, last_sum, totals, parent)
+        return _Part(
+            own, caps, bounds, is_in, read, summed, unsummed, check, last_sum, totals, parent, shape, shaping
+        )
 
     parts, names = (
         [part(feeder, outlook, farms, feeder.metered * feeder.meters, "", 0)],
@@ -306,7 +317,7 @@ def _settled(
     noise_kw: float,
     doubt: Alarm | None,
 ) -> _Settled:
-    feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum, totals, _ = part
+    feeder, outlook, farms, inside, _, summed, unsummed, check, last_sum, totals, _, _, shaping = part
     now, cap_kw = outlook.now, caps_kw(outlook)
     headroom, award_terms = check.headroom(allowance)
     # No reserve asks for discharge.
@@ -321,11 +332,11 @@ def _settled(
         fallback_allowance=pack(allowance),
         fallback_slope=pack(slope.clip(max=MAX_AMOUNT)),
         fallback_life=fallback_life(now, outlook, feeder.lowest_cap_kw),
-        headroom=pack(headroom),
+        headroom=pack(check.shown_headroom(allowance)),
         cleared=pack(sale.step) if sale else b"",
         ceiling_kw=farms.guard_kw if feeder.guard == "declared" and not feeder.has_two_meters else None,
         usual_price=with_price(usual_price, sale.step, now) if sale else usual_price,
-        required_discharge=pack(required_discharge(unpack(last_sum.load_kw), cap_kw)),
+        required_discharge=pack(required_discharge(shaping.most_load_kw(unpack(last_sum.load_kw)), cap_kw)),
         unchecked=pack_slots(cap_kw < unpack(last_sum.checked_cap_kw) * (1 - ROUNDING)),
     )
     result = _result(terms, sale.terms if sale else award_terms, cap_kw)

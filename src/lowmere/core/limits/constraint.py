@@ -12,6 +12,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.core.grid.tariff import RoundInputs, caps_kw
 from lowmere.core.limits.bids import NO_SALE, at_step, lowest_step
 from lowmere.core.limits.inequality import Terms
+from lowmere.core.limits.load_shape import Shaping
 from lowmere.core.limits.overrun import overrun_reserve_kw
 from lowmere.core.limits.reserve import FarmBounds
 from lowmere.core.limits.scales import BID_SPAN, CLOSED, DAY_PARTS, OPEN
@@ -37,6 +38,11 @@ def import_cap(feeder: Feeder, outlook: RoundInputs, meters: int) -> Constraint:
     return Constraint(everyone, caps_kw(outlook), feeder.lowest_cap_kw, not meters)
 
 
+def design_shift(feeder: Feeder) -> int:
+    """The slots by which the worst day's demand may come earlier or later."""
+    return round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+
+
 class ConstraintCheck:
     """Holds one constraint's members under its cap, given the sum of those that were `checked`."""
 
@@ -50,12 +56,15 @@ class ConstraintCheck:
         held: Floats,
         unsummed: Unsummed,
         overstated_kw: Floats,
+        shaping: Shaping,
     ) -> None:
         """`held` is the highest fallback allowance that an absent farm may still have.
 
-        Absent farms' usual peaks are known to be `overstated_kw` above their load.
+        Absent farms' usual peaks are known to be `overstated_kw` above their load. The `shaping` gives the
+        loads that the fallback allowance, its slope and the planned headroom may show.
         """
         self._limit, self._feeder, self._farms, self._summed, self._held = limit, feeder, farms, summed, held
+        self._shaping = shaping
         self._checked, self._missing = limit.members & checked, limit.members & ~checked
         self._absent = self._missing & ~farms.is_unheard
         self._unseen = Terms(
@@ -97,12 +106,16 @@ class ConstraintCheck:
 
     def headroom(self, allowance: Floats) -> tuple[Floats, Terms]:
         """The even award that fits the week's mean, and its terms. Farms get it when there is no sum."""
-        unsold, losses = self._unsold()
-        held = np.maximum(self._held, allowance)
-        if self._limit.is_guarded:  # Plans go by this, and must not count on the live loop's guard.
-            unsold = unsold._replace(guard_kw=np.full(DAY, self._farms.guard_kw))
+        (unsold, losses), held = self._unsold_and_guard(), np.maximum(self._held, allowance)
         headroom = self._per_kwh(unsold, losses, held)
         return headroom, self._charging(unsold, losses, headroom, held).where(headroom > 0, self._closed)
+
+    def shown_headroom(self, allowance: Floats) -> Floats:
+        """The `headroom` that farms are sent. It differs only beside a sale, where it is no award."""
+        unsold, losses = self._unsold_and_guard()
+        load_kw = self._shaping.expected_kw(unsold.summed_kw + unsold.absent_load_kw)
+        shown = unsold._replace(summed_kw=load_kw - unsold.absent_load_kw)
+        return self._per_kwh(shown, losses, np.maximum(self._held, allowance))
 
     def sale(
         self, allowance: Floats, now: int, bid_kw: Floats, given_step: Floats | None = None
@@ -134,12 +147,13 @@ class ConstraintCheck:
     def _worst_day(self) -> tuple[Terms, Terms]:
         """The week's worst day with no sun and no charging; and the same, if every farm is cut off."""
         feeder, farms, cap_kw = self._feeder, self._farms, self._limit.cap_kw
-        worst_kw = self._summed.worst_day_kw(round(feeder.design_shift_h * INTERVALS_PER_HOUR))
+        worst_kw = self._summed.worst_day_kw(design_shift(feeder))
+        shown_kw = self._shaping.most_demand_kw(worst_kw)
         no_sun = self._unseen._replace(
             summed_kw=worst_kw,
             absent_load_kw=np.full(DAY, farms.peak_kw[self._absent].sum()),
             over_listing_kw=np.full(DAY, farms.beyond_kw[self._limit.members].sum()),
-            rise_kw=feeder.safety * feeder.design_rise * worst_kw,
+            rise_kw=feeder.safety * feeder.design_rise * shown_kw + (shown_kw - worst_kw).clip(0),
         )
         overrun_s = np.array([site.overrun_s for site in feeder.installed_sites])
         overrun_kw = overrun_reserve_kw(farms.battery_kw, overrun_s, feeder.cap_kw)  # as the live loop keeps
@@ -155,7 +169,7 @@ class ConstraintCheck:
         It goes by what was `read`, since a reserve must not lift the export cap. Absent farms are as usual.
         """
         no_sun = self.load_alone._replace(
-            summed_kw=read.worst_day_kw(round(self._feeder.design_shift_h * INTERVALS_PER_HOUR)),
+            summed_kw=read.worst_day_kw(design_shift(self._feeder)),
             absent_load_kw=self._beside_days_kw,
             uninstalled_kw=self._unseen.uninstalled_kw * counts_uninstalled,
             absent_charging_kw=np.zeros(DAY),
@@ -171,6 +185,11 @@ class ConstraintCheck:
             return idle, 0.0
         unseen = idle._replace(unheard_kw=self._unheard_kw, uninstalled_kw=self._unseen.uninstalled_kw)
         return unseen, self._farms.losses
+
+    def _unsold_and_guard(self) -> tuple[Terms, float]:
+        """The same for the headroom. Plans go by that, and must not count on the live loop's guard."""
+        unsold, losses = self._unsold()
+        return unsold._replace(guard_kw=np.full(DAY, self._limit.is_guarded * self._farms.guard_kw)), losses
 
     def _unseen_by_anyone_kw(self) -> float:
         """With all farms cut off, one may be at its connection, and another may have hidden its week."""

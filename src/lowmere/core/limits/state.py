@@ -11,6 +11,7 @@ from lowmere.core.grid.arrays import Bools, Floats, pack, unpack
 from lowmere.core.grid.cap_schedule import CapSpan
 from lowmere.core.grid.history import MAX_READING_KW, WEEK
 from lowmere.core.grid.site import DAY, Feeder
+from lowmere.core.limits.load_shape import LoadShape
 from lowmere.core.limits.peaks import ALL_DAY, Declaration
 from lowmere.core.limits.scales import CLOSED, DAY_PARTS, FALLBACK_LIFE
 from lowmere.core.limits.worst_days import WorstDays
@@ -69,6 +70,7 @@ class CheckState(msgspec.Struct, frozen=True):
     imports: dict[str, int] = {}  # with branches, each farm's last `LocalUpdate.imports`
     disproved: tuple[str, ...] = ()  # the farms that the last round caught cheating in the secure sum
     worst_days: dict[str, WorstDays] = {}  # as `last_sums`. An earlier release drops it, and reserves more.
+    load_shapes: dict[str, LoadShape] = {}  # as `last_sums`
     export_parts: dict[str, dict[str, float]] = {}  # by branch and farm: the most of its cap that it may hold
     heard_exports: dict[str, HeardCaps] = {}  # by branch
     # By farm that has heard limits on its charging: the last round's, packed; or empty if it missed those.
@@ -78,6 +80,8 @@ class CheckState(msgspec.Struct, frozen=True):
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}
     saving: bytes = b""  # the last `DaysSaving` that a sum held, encoded
+    feeder_days: bytes = b""  # the week that versions carry, kept here where no `go-back` reaches it
+    feeder_days_at: int = 0  # the interval in which it was last summed
 
     def held_allowance(self) -> Floats:
         """By slot, the highest fallback allowance that any farm can hold."""

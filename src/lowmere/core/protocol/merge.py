@@ -17,7 +17,7 @@ from lowmere.core.limits.envelope import ALL_CLOSED, SafetyLimits
 from lowmere.core.limits.gaps import BLOCKS, NO_GAPS, Gaps, by_slot
 from lowmere.core.limits.peaks import ALL_DAY, Declaration
 from lowmere.core.limits.scales import CLOSED, OPEN
-from lowmere.core.limits.state import dump_state, load_state
+from lowmere.core.limits.state import CheckState, dump_state, load_state
 from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
@@ -135,9 +135,11 @@ class CheckedMerge:
         known = replace(known, learned_price=price, saving=encode(saving) if saving else b"")
         known = replace(known, disproved=tuple(sorted(disproved)))
         limit = replace(limit, learned_price=price, penalty=self._penalty())
-        state, safe = dump_state(known), unpack(limit.fallback_allowance)
         if summed_kw is not None and result.summed_kw and candidate.extension.weights:
-            candidate = self._with_feeder_days(candidate, active, outlook.now, checked, summed_kw, gaps or {})
+            known = self._with_feeder_days(known, active, outlook.now, checked, summed_kw, gaps or {})
+            week = replace(candidate.extension, feeder_days=known.feeder_days, feeder_day=outlook.now // DAY)
+            candidate = candidate.extended(week)
+        state, safe = dump_state(known), unpack(limit.fallback_allowance)
         if not self._is_checked:
             wide_open, caps = STARTING_POLICY.allowance, (limit.nominal_cap_kw, limit.firm_cap_kw)
             limit = SafetyLimits(outlook.now, *caps, limit.share_scale, wide_open, headroom=wide_open)
@@ -168,26 +170,30 @@ class CheckedMerge:
 
     def _with_feeder_days(
         self,
-        candidate: Policy,
+        known: CheckState,
         active: Policy,
         now: int,
         checked: Sequence[str],
         summed_kw: Floats,
         gaps: Mapping[str, Gaps],
-    ) -> Policy:
-        """The candidate with the feeder's last week, as the day's first version had it.
+    ) -> CheckState:
+        """The state with the feeder's last week, as the day's first sum had it.
 
         With a new one every hour, farms could average the sum's noise away, or see who had left it (P5).
         """
-        days, inside = active.extension.feeder_days, set(checked)
-        if not days or active.extension.feeder_day != now // DAY:
+        days, summed_at, inside = known.feeder_days, known.feeder_days_at, set(checked)
+        if (
+            active.extension.feeder_day > summed_at // DAY
+        ):  # The state was lost, or kept by an earlier release.
+            days, summed_at = active.extension.feeder_days, (active.extension.feeder_day + 1) * DAY - 1
+        if not any(days) or summed_at // DAY != now // DAY:
             sites = [site for site in self._feeder.installed_sites if site.site_id in inside]
             withheld = by_slot(gaps.get(site.site_id, NO_GAPS).withheld for site in sites)
             has_reading = (withheld < 255).reshape(len(sites), BLOCKS, -1).any(2)
             shares_kw = (np.array([site.share_kw for site in sites])[:, None] * has_reading).sum(0)
             days_kw = LAYOUT.unpack(np.atleast_2d(summed_kw).sum(0))["days_kw"]
-            days = feeder_days(days_kw, shares_kw, now, days, active.extension.feeder_day)
-        return candidate.extended(replace(candidate.extension, feeder_days=days, feeder_day=now // DAY))
+            days, summed_at = feeder_days(days_kw, shares_kw, now, days, summed_at), now
+        return replace(known, feeder_days=days, feeder_days_at=summed_at)
 
     def _next_price(
         self,

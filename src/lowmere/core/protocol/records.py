@@ -118,7 +118,8 @@ class FixedLadderEvidence(Evidence, frozen=True):
 class Head(Struct, frozen=True):
     """A feeder's latest outcome and merge state: all that the next round needs of the earlier ones."""
 
-    FORMAT: ClassVar[int] = 5
+    FORMAT: ClassVar[int] = 6
+    RELEASED_FORMAT: ClassVar[int] = 5
 
     outcome: SignedOutcome  # stored unsigned, since replicas sign only what they have read from the store
     merge_state: bytes
@@ -134,7 +135,8 @@ class Head(Struct, frozen=True):
 class Decided(Record, frozen=True):
     """The round's outcome and evidence. They are stored apart, and outlive its other entries."""
 
-    FORMAT: ClassVar[int] = 5
+    FORMAT: ClassVar[int] = 6
+    RELEASED_FORMAT: ClassVar[int] = 5
 
     head: Head
     evidence: Evidence

@@ -22,7 +22,7 @@ PAGE = 20  # rounds of evidence in one answer
 class FinalStoreState(Struct, frozen=True):
     """One feeder's log head, versions and evidence, as the store held them at the end."""
 
-    FORMAT: ClassVar[int] = 4
+    FORMAT: ClassVar[int] = 5
 
     head: Head | None
     versions: dict[int, str]  # each one's policy_sha256
