@@ -224,6 +224,17 @@ async def test_a_meter_keeps_its_readings_from_an_owner_that_sums_draws_and_tell
     assert await rig.deliver(802)
 
 
+async def test_a_branchs_meter_keeps_its_readings_while_the_heads_meters_steer(rig, monkeypatch):
+    heard, rig.enrolments = [], {"main": MeterEnrolment(branch_id="mill")}
+    rig.notice(2)
+    await asyncio.sleep(1)
+    rig.server.tell("north", None)
+    await asyncio.sleep(1)
+    monkeypatch.setattr(server_module, "from_meter", lambda data: heard.append(from_meter(data)) or heard[-1])
+    assert rig.live_sum.wants_readings and not await rig.deliver(845, within_s=5)
+    assert not any(isinstance(message, FeederReading) for message in heard)
+
+
 @pytest.mark.parametrize(
     ("readings_kw", "answers"),
     [((801, 802, 803, 804), True), ((0, 0, 0, 0), False), ((8e5, 9e5, 8e5, 9e5), False)],

@@ -101,8 +101,37 @@ async def test_a_real_farm_sends_its_logbooks_saving_after_a_restart_and_none_in
     assert [before, sent()] == approx([rig.logbook.saving(NOW, False)] * 2)
 
 
+def steer(world, site_ids, *intervals):
+    for site_id in site_ids:
+        for interval in intervals:
+            world.farms[site_id].round.savings.note(interval, 5.0)
+
+
+def asked_to_add(world):
+    """A list that gains an item whenever a farm adds its saving to a sum."""
+    added = []
+    for farm in world.farms.values():
+        farm.round.savings.added_to = lambda values_kw, inputs: added.append(inputs.now) or values_kw
+    return added
+
+
+@pytest.mark.parametrize("steered", [1, 7, 8])
+def test_no_saving_is_summed_unless_eight_farms_were_steered_yesterday(steered):
+    world = World()
+    steer(world, list(world.farms)[:steered], FIRST - 1)
+    steer(world, world.farms, FIRST)  # All are live today.
+    added, evidence = asked_to_add(world), world.play(1)
+    assert evidence.policy and bool(added) == bool(evidence.saving) == (steered == 8)
+
+
+def test_a_first_farm_with_no_prices_does_not_stop_the_others_saving_from_being_kept():
+    inputs = replace(outlook(), other_tariffs=((frozenset("0"), TariffPrices(b"", b"")),))
+    assert summed([0] + [30] * 8, inputs).money == approx(240, abs=3)
+
+
 def test_yesterdays_saving_is_summed_once_so_it_has_one_figure_and_keeps_its_noise():
     world, added = World(), []
+    steer(world, world.farms, FIRST - DAY, FIRST)
     savings = world.farms["farm-03"].round.savings
     savings.added_to = lambda values_kw, inputs: added.append(inputs.now) or values_kw
     first = world.play(1).saving

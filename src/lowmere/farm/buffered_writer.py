@@ -244,15 +244,14 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         (step,) = forecaster_steps([message.contribution]).round(3).tolist()
         fields["forecaster_step"] = dict(zip(FORECASTER_WEIGHTS, step, strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
-        fields["curtails"] = message.contribution.curtails is True
-        fields["holds_parts"] = message.contribution.holds_parts is True
+        for flag in "curtails", "holds_parts", "is_shadow", "lacks_saving":
+            fields[flag] = getattr(message.contribution, flag) is True
         fields["gap_end"] = message.contribution.gap_end or 0
         fields["imports"] = message.contribution.imports or 0
         fields["sun_hours"] = list(message.contribution.sun_hours or ALL_DAY)
     if isinstance(message, MaskedShare):
-        gaps = fields.pop("gaps")
-        fields |= {"withheld": list(gaps.withheld), "unread": list(gaps.unread), "gap_end": gaps.gap_end}
-        fields["unmeasured_kw"] = list(gaps.unmeasured_kw)
+        gaps = asdict(fields.pop("gaps"))
+        fields |= {name: each if isinstance(each, int) else list(each) for name, each in gaps.items()}
     if isinstance(message, PadStock):
         fields |= asdict(fields.pop("pads"))
     if isinstance(message, MaskedShare | Sketch | MaskTotal | PadStock | StockSketch):

@@ -45,6 +45,9 @@ class LocalUpdate(msgspec.Struct, frozen=True):
     forecaster_step: bytes | msgspec.UnsetType = msgspec.UNSET
     # Whether the round told it of a part in a branch's export cap. The last release can't read one.
     holds_parts: bool | msgspec.UnsetType = msgspec.UNSET
+    # Whether its battery is in shadow mode, and whether it was steered at no time yesterday. Left out if not.
+    is_shadow: bool | msgspec.UnsetType = msgspec.UNSET
+    lacks_saving: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 def in_grains(step: Floats) -> bytes | msgspec.UnsetType:

@@ -90,6 +90,12 @@ class OpenAdrConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         if self.xml_signatures and not self.key:
             raise ValueError("`xml_signatures` needs `certificate` and `key`")
 
+    @property
+    def shown_url(self) -> str:
+        """The `url` as it is stored and shown: without a user, password or query, which may be secrets."""
+        url = urlsplit(self.url)
+        return f"{url.scheme}://{url.netloc.rpartition('@')[2]}{url.path}"
+
     def within(self, folder: Path) -> "OpenAdrConfig":
         """The same, with paths that start from `folder`."""
         paths = {name: getattr(self, name) for name in ("certificate", "key", "trusted", "client_secret")}

@@ -67,7 +67,8 @@ class Shaping(NamedTuple):
         if not self.kept:
             return load_kw
         shape_kw = unpack(self.kept.load_kw)
-        return shape_kw + np.reshape(load_kw - shape_kw, (-1, PART)).mean(1).repeat(PART)
+        moved_kw: Floats = shape_kw + np.reshape(load_kw - shape_kw, (-1, PART)).mean(1).repeat(PART)
+        return moved_kw
 
     def most_load_kw(self, load_kw: Floats) -> Floats:
         """A bound on a mean load."""
@@ -79,7 +80,7 @@ class Shaping(NamedTuple):
 
 
 def next_shape(held: LoadShape | None, new: LoadShape | None) -> tuple[LoadShape | None, Shaping]:
-    """The shape that stands after a round with a `new` sum or none, and what it does to that round's loads."""
+    """The shape that stands after a round with a `new` sum or none, and what it does to its loads."""
     if new and (not held or new.may_replace(held)):
         return new, Shaping()
     return held, Shaping(held)

@@ -80,6 +80,7 @@ class CheckState(msgspec.Struct, frozen=True):
     learned_price: bytes = b""  # as in `SafetyLimits`
     rule_state: dict[str, bytes] = {}
     saving: bytes = b""  # the last `DaysSaving` that a sum held, encoded
+    savers: tuple[str, ...] = ()  # from a proposal until its decision, the farms that will add their saving
     feeder_days: bytes = b""  # the week that versions carry, kept here where no `go-back` reaches it
     feeder_days_at: int = 0  # the interval in which it was last summed
 

@@ -20,6 +20,7 @@ from lowmere.core.limits.scales import CLOSED, OPEN
 from lowmere.core.limits.state import CheckState, dump_state, load_state
 from lowmere.core.limits.summed import LAYOUT
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.contributors import hide_each_other, savers
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
 from lowmere.core.protocol.savings import DaysSaving, known_saving, summed_saving
 from lowmere.core.secagg.noise import NOISE_MEAN
@@ -106,8 +107,9 @@ class CheckedMerge:
         curtails = {i: each.curtails is True and i not in deaf for i, each in updates.items()}
         known = with_holders(known.with_curtailing(self._feeder, curtails), outlook, holders)
         known = known.with_imports(self._feeder, {i: each.imports or 0 for i, each in updates.items()})
-        wants_saving = not known_saving(known.saving, outlook)
-        return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), wants_saving)
+        asked = () if known_saving(known.saving, outlook) else savers(self._feeder, updates)
+        known = replace(known, savers=asked)
+        return Proposal((candidate,), weights, dump_state(known), pack(offered.min(0)), bool(asked))
 
     def decide(
         self,
@@ -129,10 +131,10 @@ class CheckedMerge:
         price = self._next_price(
             known.learned_price, limit, checked, summed_kw if result.summed_kw else None, noise_kw
         )
-        saving = known_saving(known.saving, outlook)
-        if not saving and summed_kw is not None and result.summed_kw:
+        saving, summed = known_saving(known.saving, outlook), set(known.savers).intersection(checked)
+        if summed_kw is not None and result.summed_kw and hide_each_other(self._feeder, summed):
             saving = summed_saving(summed_kw, checked, outlook, noise_kw)
-        known = replace(known, learned_price=price, saving=encode(saving) if saving else b"")
+        known = replace(known, learned_price=price, saving=encode(saving) if saving else b"", savers=())
         known = replace(known, disproved=tuple(sorted(disproved)))
         limit = replace(limit, learned_price=price, penalty=self._penalty())
         if summed_kw is not None and result.summed_kw and candidate.extension.weights:

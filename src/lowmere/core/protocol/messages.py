@@ -256,6 +256,7 @@ class Check(Message, frozen=True):
     keeper_nonces: tuple[KeeperNonce, ...] = ()  # each keeper's, in the order of `keepers`
     wants_saving: bool = True  # False once a sum has held yesterday's: more would average its noise away
     reserves_unmeasured: bool = True  # Only a farm of 0.7.0 reads it: see `Gaps.unmeasured_kw`.
+    no_bids_on: tuple[str, ...] = ()  # the branches where too few batteries are steered to hide their bids
 
 
 class MaskedShare(Message, frozen=True):

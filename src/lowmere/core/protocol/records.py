@@ -39,7 +39,8 @@ class Opened(Record, frozen=True):
 class Accepted(Record, frozen=True):
     """A batch of updates that count in this round, by farm."""
 
-    FORMAT: ClassVar[int] = 5
+    FORMAT: ClassVar[int] = 6
+    RELEASED_FORMAT: ClassVar[int] = 5
 
     contributions: dict[str, LocalUpdate]
 

@@ -5,6 +5,7 @@ at the round's mean price. It then gets the same masks, noise and range proof as
 move the total by no more than that many hours of its connection's range. A gain and a loss are sent apart,
 since a farm that can't export can send nothing negative; and the noise's mean cancels between the two.
 Only the day's first sum holds it, since the mean of many would have less noise to hide a farm in.
+It is asked for only if enough farms have one: see contributors.py.
 See journal/fixes/pages/the-fleets-money.md.
 """
 
@@ -49,12 +50,13 @@ class OwnSavings:
             self._money = {each: was for each, was in self._money.items() if abs(each - interval) <= KEPT}
         self._money[interval] = money
 
+    def covers_yesterday(self, outlook: RoundInputs) -> bool:
+        """Whether the battery was steered at any time yesterday, and there are prices to send that by."""
+        return any(each in self._money for each in _yesterdays(outlook)) and bool(_money_per_kw(outlook))
+
     def added_to(self, values_kw: Floats, outlook: RoundInputs) -> Floats:
         """The farm's values for a round's sum, with yesterday's saving in its place."""
-        day, zone = _yesterday(outlook), ZoneInfo(outlook.timezone)
-        midnights = (datetime.combine(day + timedelta(days), time(), zone) for days in (0, 1))
-        intervals = range(*(int(each.timestamp() // INTERVAL_S) for each in midnights))
-        money = sum(self._money.get(interval, 0.0) for interval in intervals)
+        money = sum(self._money.get(interval, 0.0) for interval in _yesterdays(outlook))
         if not (money and math.isfinite(money) and (money_per_kw := _money_per_kw(outlook))):
             return values_kw
         values_kw = values_kw.copy()
@@ -67,7 +69,8 @@ def summed_saving(
 ) -> DaysSaving | None:
     """Yesterday's saving, from the `checked` farms' totals by section. None if they have no prices."""
     totals_kw = [LAYOUT.unpack(row)["saving_kw"] for row in np.atleast_2d(summed_kw) if row.any()]
-    if not (totals_kw and checked and (money_per_kw := _money_per_kw(outlook.for_farm(checked[0])))):
+    rates = (_money_per_kw(outlook.for_farm(site_id)) for site_id in checked)
+    if not (totals_kw and (money_per_kw := next(filter(None, rates), 0.0))):
         return None
     gain_kw, loss_kw = np.sum(totals_kw, 0).tolist()
     money, noise = money_per_kw * (gain_kw - loss_kw), money_per_kw * noise_kw * math.sqrt(2 * len(totals_kw))
@@ -82,6 +85,13 @@ def known_saving(stored: bytes, outlook: RoundInputs) -> DaysSaving | None:
 
 def _yesterday(outlook: RoundInputs) -> date:
     return local_time_at(outlook.now, outlook.timezone).date() - timedelta(1)
+
+
+def _yesterdays(outlook: RoundInputs) -> range:
+    """The intervals of the last whole local day."""
+    day, zone = _yesterday(outlook), ZoneInfo(outlook.timezone)
+    midnights = (datetime.combine(day + timedelta(days), time(), zone) for days in (0, 1))
+    return range(*(int(each.timestamp() // INTERVAL_S) for each in midnights))
 
 
 def _money_per_kw(outlook: RoundInputs) -> float:

@@ -121,7 +121,7 @@ class _Follower:
         else:
             self._ven.forget_registration()
         alarm_after_s = max(self._openadr.alarm_after_s, MISSED_POLLS * self._ven.poll_s)
-        if (link := replace(link, url=self._openadr.url, alarm_after_s=alarm_after_s)) != stored:
+        if (link := replace(link, url=self._openadr.shown_url, alarm_after_s=alarm_after_s)) != stored:
             await self._client.txn((), [Put(key, encode(link))])
         return self._ven.poll_s if is_mine else LOOK_S
 

@@ -90,6 +90,10 @@ class MeterServer:
         enrolment = self._known[meter.feeder_id][1].enrolments.get(meter.connection.site_id)
         return enrolment.branch_id if enrolment else None
 
+    def _wants_readings(self, meter: _Meter, owner: Owner) -> bool:
+        """Only the head's meters ever steer. A branch's readings would show its few farms (P5)."""
+        return owner.live_sum.wants_readings and self._branch_of(meter) == ""
+
     async def run(self) -> NoReturn:
         """Applies each revocation, whether or not its meter is sending."""
         while True:
@@ -145,7 +149,7 @@ class MeterServer:
         if isinstance(reading, Excess):
             return owner.live_sum.read_excess(reading, meter.connection.site_id)
         age_s = self._clock.uptime_s() - reading.taken_s
-        if not owner.live_sum.wants_readings or age_s < -MAX_LEAD_S:
+        if not self._wants_readings(meter, owner) or age_s < -MAX_LEAD_S:
             return False
         owner.read_meter(meter.connection.site_id, self._clock.now_s() - max(age_s, 0.0), reading.kw)
         if last_s := owner.live_loop.ask_for_mean(self._clock.now_s(), meter.connection.site_id):
@@ -215,7 +219,7 @@ class MeterServer:
         workers = {each.address for each in both if each and each in view.live}
         workers |= {addresses[0] for addresses in placement.addresses(view.live)}
         owner = self._owner_of(meter.feeder_id)
-        directions = bool(owner and owner.live_sum.wants_readings), tuple(sorted(workers))
+        directions = bool(owner and self._wants_readings(meter, owner)), tuple(sorted(workers))
         if directions != meter.directions:
             meter.directions = directions
             meter.connection.write(frame(Directions(self._clock.uptime_s(), *directions)))

@@ -217,13 +217,11 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     """
     site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
     week, parameters = history.week_before(now), _parameters(farm, candidate)
-    read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
-    reading = None if read_in is None else history.at(read_in)
+    reading = _latest_reading(history, now)
     tariff, planned_kw = prices(active.outlook, now, DAY), np.zeros(DAY)
     claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
     headroom = unpack(active.limit.headroom if active.limit else ALL_CLOSED)
-    may_hide_load = farm.scale is Scale.DOUBTED or (reading and math.isnan(reading[0]))
-    if may_charge := has_battery(site) and not (farm.shadow_kw or may_hide_load):
+    if may_charge := _may_bid(farm, reading):
         wanted_kw[0] = site.battery.kw
     if may_charge and tariff:
         envelope = _envelope(farm, week, now, active.policy, active.limit)
@@ -248,6 +246,27 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     if active.limit:
         bids = replace(bids, absorbs=active.limit.absorbs)
     return replace(bids, planned_kw=pack(np.fmin(np.fmax(planned_kw, 0), site.battery.kw)))
+
+
+def listed_bids(farm: LocalFarm, now: int, active: ActiveLimits) -> Bids:
+    """Bids that show nothing of its charge or its plan: the most that its listed battery may bid."""
+    site, limit, week = farm.site, active.limit, farm.history.week_before(now)
+    wanted_kw = np.full(
+        (STEPS, BID_SPAN), site.battery.kw * _may_bid(farm, _latest_reading(farm.history, now))
+    )
+    headroom = unpack(limit.headroom if limit else ALL_CLOSED)
+    bids = bounded_bids(site, week, now, np.full(DAY, site.battery.kwh), headroom, wanted_kw)
+    return replace(bids, absorbs=limit.absorbs) if limit else bids
+
+
+def _latest_reading(history: MeterHistory, now: int) -> tuple[float, float] | None:
+    read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
+    return None if read_in is None else history.at(read_in)
+
+
+def _may_bid(farm: LocalFarm, reading: tuple[float, float] | None) -> bool:
+    may_hide_load = farm.scale is Scale.DOUBTED or (reading and math.isnan(reading[0]))
+    return has_battery(farm.site) and not (farm.shadow_kw or may_hide_load)
 
 
 def prepare(farm: LocalFarm, now: int, absences: Absences) -> None:

@@ -57,6 +57,7 @@ class FarmRound:
     _local_update = staticmethod(local.local_update)
     _prepare = staticmethod(local.prepare)
     _bids_for = staticmethod(local.bids_for)
+    _listed_bids = staticmethod(local.listed_bids)
     _check_vector = staticmethod(local.check_vector)
     _gaps = staticmethod(local.gaps)
 
@@ -95,6 +96,9 @@ class FarmRound:
             step = replace(step, curtails=True) if battery.inverter.curtails else step
             step = replace(step, holds_parts=True) if opened.outlook.farms_with_parts() else step
             step = replace(step, has_sun=False) if battery.is_solar_asleep else step
+            step = replace(step, is_shadow=True) if battery.shadow_kw else step
+            if trust.listed.battery.kwh and not self.savings.covers_yesterday(opened.outlook):
+                step = replace(step, lacks_saving=True)
             if trust.imports:
                 mark = hashlib.sha256(trust.identity.secret + encode(("imports", trust.imports))).digest()
                 step = replace(step, imports=int.from_bytes(mark[:4]))
@@ -191,6 +195,8 @@ class FarmRound:
         """Its bids. They hold for the round, since any attempt may decide it."""
         battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
         made = self._trust.saved.bids.get(check.round)
+        if not made and self._trust.listed.branch_id in check.no_bids_on:
+            return self._listed_bids(battery, outlook.now, active)
         return made or self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
 
     def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:

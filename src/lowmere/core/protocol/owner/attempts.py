@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, unpack
 from lowmere.core.limits.gaps import Gaps
+from lowmere.core.protocol.contributors import branches_without_bids
 from lowmere.core.protocol.messages import (
     SUM_FORMAT,
     Check,
@@ -287,6 +288,7 @@ class Attempts:
                 self.participants.keeper_nonces.get(each, b"") for group in entry.keepers for each in group
             ),
             log.proposal.wants_saving,
+            no_bids_on=branches_without_bids(self.config.feeder, log.contributions),
         )
         ends_s = now + self.config.settings.timings.check_window_s
         return SecAggSession(self.config, check, self.relays, self.participants.awaited(), ends_s)
