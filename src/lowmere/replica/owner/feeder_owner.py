@@ -456,6 +456,7 @@ class Owner:
         for name, question in machine.relay_outbox():
             if relay := self._relays.get(name):
                 relay.send(self.feeder_id, self.fence, question)
+        self._named.keep_only(machine.yet_to_be_named)
         for site_ids, message in machine.outbox():
             if isinstance(message, Open):
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Container
 from functools import partial
 from typing import NoReturn
 
@@ -32,11 +33,20 @@ class NamedFarms:
         (items,) = await self._log.read(Get(self._keys.named))
         with contextlib.suppress(Malformed):
             self._named = value_of(items, _Named, _Named())
-        return dict(self._reasons())
+        self.keep_only(())
+        return dict(self._named.reasons)
+
+    def keep_only(self, unnamed: Container[str]) -> None:
+        """After each outcome, keep the farms whose messages came too late for it, as it was being stored."""
+        if self._named.decided_round != self._log.decided_round:
+            reasons = {site_id: each for site_id, each in self._named.reasons.items() if site_id in unnamed}
+            self._named = _Named(self._log.decided_round, reasons)
+            if reasons:
+                self._has_news.set()
 
     def note(self, site_id: str, reason: Reason) -> None:
         """Note a rejection. It is stored if no honest farm would have earned it."""
-        if reason in NAMED_FOR and site_id not in (reasons := self._reasons()):
+        if reason in NAMED_FOR and site_id not in (reasons := self._named.reasons):
             reasons[site_id] = reason
             self._has_news.set()
 
@@ -47,8 +57,3 @@ class NamedFarms:
             await self._has_news.wait()
             self._has_news.clear()
             await persist(partial(self._writer.txn, ours, [Put(self._keys.named, encode(self._named))], ()))
-
-    def _reasons(self) -> dict[str, Reason]:
-        if self._named.decided_round != self._log.decided_round:
-            self._named = _Named(self._log.decided_round)
-        return self._named.reasons

@@ -12,7 +12,7 @@ entries. Farms are sent the outcome once a majority has signed it. phases.py has
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from lowmere.alarms import Alarm
 from lowmere.core.grid.site import Feeder
@@ -252,6 +252,11 @@ class RoundMachine:
     def decided_round(self) -> int:
         """The last round that has an outcome; 0 if there is none."""
         return self._publisher.round
+
+    @property
+    def yet_to_be_named(self) -> Container[str]:
+        """The farms that have sent a bad message since the last outcome was made."""
+        return self._publisher.rejections.named
 
     @property
     def logs(self) -> list[RoundLog]:
