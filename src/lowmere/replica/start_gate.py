@@ -12,8 +12,9 @@ import asyncio
 import contextlib
 import logging
 import math
+import statistics
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 
 from lowmere.core.protocol.codec import Malformed, decode
@@ -22,7 +23,7 @@ from lowmere.errors import Unavailable, UserError
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.copy_place import is_spare, read_copy, with_later_copy
 from lowmere.replica.history import History
-from lowmere.runtime.clock import Clock
+from lowmere.runtime.clock import MAX_SKEW_S, Clock
 from lowmere.runtime.threads import in_daemon_thread
 from lowmere.store import layout
 from lowmere.store.after_theft import for_review
@@ -76,12 +77,12 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
 
         while True:
             voter = await _voter_after(member, link, lambda name: name < member.name)
-            doubt = ""
+            doubt, lead_s = "", agreed_lead_s(link.clock_leads_s, member.name)
             if later := with_later_copy(config):
-                doubt = await _try_once(later, clock, voter, is_vouched_for)
+                doubt = await _try_once(later, clock, lead_s, voter, is_vouched_for)
                 if doubt not in ("", COMPARING) and await asyncio.to_thread(_starts_afresh, config):
                     doubt = ""
-            if not (doubt := doubt or await _try_once(config, clock, voter, is_vouched_for)):
+            if not (doubt := doubt or await _try_once(config, clock, lead_s, voter, is_vouched_for)):
                 break
             if doubt not in (told, COMPARING):
                 log.error("%s", told := doubt)
@@ -122,7 +123,18 @@ def _patience_s(doubt: str) -> float:
     return NO_QUORUM_S if doubt == NO_QUORUM else COMPARING_S
 
 
-async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int) -> None:
+def agreed_lead_s(leads_s: Mapping[str, float], own_name: str) -> float:
+    """How far the middle replica's clock is ahead of ours, or 0 if it is close. Of two, the later counts.
+
+    A restore holds rounds until its own time, and no worker has yet compared the clocks.
+    """
+    lead_s = statistics.median_high({**leads_s, own_name: 0.0}.values())
+    return lead_s if abs(lead_s) > MAX_SKEW_S else 0.0
+
+
+async def catch_up(
+    config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int, lead_s: float = 0.0
+) -> None:
     """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
     assert config.outside_copy
     name, path = config.member.name, Path(config.outside_copy)
@@ -154,7 +166,8 @@ async def catch_up(config: ReplicaConfig, client: Client, clock: Clock, recovery
     copy = for_review(copy.with_timetable_of(listed), listed, bytes.fromhex(config.cluster_key), force=True)
     # This copy may be one that the replica's own settings no longer name.
     await in_daemon_thread(history.take_in, copy.values.keys() - live.keys(), source)
-    await restore(client, copy, f"replica {name}", clock.now_s(), force=False, copy_of=name, source=source)
+    now_s = clock.now_s() + lead_s
+    await restore(client, copy, f"replica {name}", now_s, force=False, copy_of=name, source=source)
 
 
 async def _awaits_a_restore(client: Client, own_name: str) -> bool:
@@ -165,7 +178,11 @@ async def _awaits_a_restore(client: Client, own_name: str) -> bool:
 
 
 async def _try_once(
-    config: ReplicaConfig, clock: Clock, voter: Status, is_vouched_for: Callable[[], Awaitable[bool]]
+    config: ReplicaConfig,
+    clock: Clock,
+    lead_s: float,
+    voter: Status,
+    is_vouched_for: Callable[[], Awaitable[bool]],
 ) -> str:
     """Why the store may still lack something that this replica's copy holds; empty if it can't."""
     member, peers = config.member, current_peers(config.member)
@@ -174,7 +191,7 @@ async def _try_once(
         return COMPARING
     client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
     try:
-        await catch_up(config, client, clock, voter.recovery_epoch)
+        await catch_up(config, client, clock, voter.recovery_epoch, lead_s)
     except (StoreUnavailable, Unavailable):
         return COMPARING
     except Exception as error:  # of the storage, or of whatever a thief has stored

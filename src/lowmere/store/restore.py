@@ -23,7 +23,7 @@ from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.price_book import PriceBook, TariffTerms
 from lowmere.core.protocol.settings import Prices
 from lowmere.errors import Unavailable, UserError
-from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, CapsEntry, cap_id, change
 from lowmere.store.audit_kind import AuditKind
@@ -49,11 +49,11 @@ from lowmere.store.divergence import (
     is_only_behind,
     may_repeat_a_round,
 )
-from lowmere.store.feeder_log import evidence_in, last_outcome
+from lowmere.store.feeder_log import Tip, evidence_in, last_outcome
 from lowmere.store.pages import DEADLINE_S, read_span
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in, new_restore_id
 from lowmere.store.restored import Restored
-from lowmere.store.segments import AUDIT, Source, index_from
+from lowmere.store.segments import AUDIT, Source, index_from, number_of
 from lowmere.store.versions import digests_in
 
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
@@ -106,7 +106,7 @@ async def restore(
         _check_nothing_is_undone(changes, theirs)
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
-    last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
+    last, lost_s = marker_in(gaps), max(now_s, _reached_s(backup, now_s))
     lacks_changes = is_behind({**changes, **{each.key: each.value for each in settings}}, theirs)
     no_rises_until_s = lost_s + SHARE_RELEASE_S if lacks_changes else last.no_rises_until_s
     # An interrupted restore may have put back all that was lost. The operator must still hear of the loss.
@@ -165,6 +165,24 @@ async def restore(
     awaits_review = layout.UNREVIEWED in live or layout.UNREVIEWED in saved
     skips_rounds = gap.first_round > max(backup.settings.round_at(now_s), 1) or gap is not last
     return Restored(taken, is_whole, len(writes), first_round, resumes, awaits_review, skips_rounds)
+
+
+def _reached_s(backup: Backup, now_s: float) -> float:
+    """When the backup was taken, or the time of its last round or change if that was long before.
+
+    One replica's unchecked clock dates an outside copy, and a fast one would hold rounds until its time.
+    Most replicas' clocks agreed on the rounds and the changes.
+    """
+    if backup.taken_s <= now_s:
+        return backup.taken_s
+    values, settings = backup.values, backup.settings
+    with contextlib.suppress(Malformed, ValueError):  # What a thief has stored must not stop a restore.
+        rounds = (decode(values[key], Tip).round for key in values if key.startswith(layout.TIPS))
+        changes_s = (number_of(key) / 1e9 for key in values if key.startswith(layout.CHANGES))
+        last_s = max([*map(settings.start_of, rounds), *changes_s], default=now_s)
+        if last_s + settings.round_s + MAX_SKEW_S < backup.taken_s:
+            return last_s
+    return backup.taken_s
 
 
 def _has_lost_rounds(live: Values, saved: Values, first_round: int) -> bool:

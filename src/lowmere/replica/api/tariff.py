@@ -108,6 +108,7 @@ async def set_terms(
     insist: bool = False,
 ) -> Done:
     """Set a tariff's repeating rates, demand charges, and any market that it follows. Loaded prices win."""
+    await refuse_if_outvoted(call.client)
     try:
         checked_tariff_id(tariff_id)
     except ValueError as error:
@@ -141,6 +142,7 @@ async def set_terms(
 @routes.delete("/api/v1/tariffs/{tariff_id}", role="operator")
 async def unset_terms(call: RequestContext, tariff_id: str) -> Done:
     """Take a tariff's terms away. It keeps its past prices, and those that were loaded."""
+    await refuse_if_outvoted(call.client)
     if not await _has_terms(call, tariff_id):
         raise NotFound(f"tariff {tariff_id} has no rates from `lowmere tariff set`")
     what = AuditEvent(f"removed the terms of tariff {tariff_id}", AuditKind.TARIFF, tariff_id)

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Iterable
+from email.utils import parsedate_to_datetime
 from functools import cache
 from typing import BinaryIO, ClassVar, Literal, Self, cast
 
@@ -73,6 +75,7 @@ class SupervisorClient:
     ) -> None:
         """With `kept`, each request passes the replica list both ways, and only listed keys are believed."""
         self._kept, self._newcomer_key, self._own_key = kept, newcomer_key, key_fingerprint(tls.certificate)
+        self.clock_leads_s: dict[str, float] = {}  # over this machine's, of each replica that has answered
         self._session = aiohttp.ClientSession(
             connector=PatientConnector(ssl=tls.client()),
             timeout=aiohttp.ClientTimeout(deadline_s),
@@ -124,6 +127,9 @@ class SupervisorClient:
                 raise StoreUnavailable(f"{url} lacks its key in replica list {self._number()}")
         if response.status != 200:
             raise StoreUnavailable(f"{url} refused: {answer[:300].decode(errors='replace')}")
+        with contextlib.suppress(ValueError):  # Every release's answer is dated.
+            told_s = parsedate_to_datetime(response.headers.get("Date", "")).timestamp()
+            self.clock_leads_s[name] = told_s - time.time()
         return answer
 
     async def ask(self, peer: Peer, order: Struct | None = None) -> Status:
