@@ -30,7 +30,7 @@ FEEDER = ROSTER.feeder_id
 
 def draw(mean_kw=90, covered_s=900, disputed_kw=0, unseen_kw=0):
     bounds_kw = mean_kw - disputed_kw, mean_kw + unseen_kw
-    return RecordedDraw.of(MeasuredInterval(covered_s, mean_kw, 100, *bounds_kw, -200, 200), True)
+    return RecordedDraw.of(MeasuredInterval(covered_s, mean_kw, 100, *bounds_kw, -200, 200), ["meters"])
 
 
 async def recorded(store):
@@ -155,7 +155,8 @@ def test_an_earlier_releases_record_keeps_its_figures_and_gets_no_certainty_that
 
 @pytest.mark.parametrize("is_metered", [True, False])
 def test_a_short_gap_is_not_given_as_the_only_doubt_about_a_sum(is_metered):
-    record = RecordedDraw.of(MeasuredInterval(896, 90, 100, 60, 120, -200, 200), is_metered)
+    sources = ["meters" if is_metered else "farms"]
+    record = RecordedDraw.of(MeasuredInterval(896, 90, 100, 60, 120, -200, 200), sources)
     (row,) = csv.DictReader(proof_table("f", range(1), {(0, IMPORT): record}, UTC).splitlines())
     assert row["doubt"] == "4 s were not measured" + ", and a sum can't see all load" * (not is_metered)
 

@@ -30,7 +30,9 @@ from lowmere.replica.ownership.heartbeat import Heartbeat
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.runtime.pki.authority import Authority, new_key, public_der
 from lowmere.store import layout
+from lowmere.store.draws import add_draws
 from lowmere.store.feeder_log import Tip
+from tests.coordinator.test_proof import draw
 from tests.hostile.api import serving
 
 DAY_S, TRUE_TIME = 86400, time.time
@@ -280,3 +282,20 @@ async def test_a_certificate_from_a_clock_that_was_ahead_is_not_kept(scene, post
         scene.set_clocks(error_s, 0)
         await post()
     assert starts_s[0] > TRUE_TIME() > starts_s[-1]
+
+
+@pytest.mark.parametrize("error_s", [DAY_S, -DAY_S])
+async def test_a_tariffs_terms_are_not_dated_by_a_clock_that_is_outvoted(scene, error_s):
+    terms = {"timezone": "UTC", "import_price": 0.3, "export_price": 0.05}
+    await scene.must("POST tariffs/main", terms)
+    scene.set_clocks(error_s, 0)
+    assert (await scene.ask("POST tariffs/main", terms | {"import_price": 0.2}))[0] == 421
+    assert (await scene.ask("DELETE tariffs/main"))[0] == 421
+
+
+async def test_no_proof_is_ended_by_a_clock_that_is_outvoted(scene):
+    await add_draws(scene.store, "feeder", {(int(TRUE_TIME() // 900) - 8, "import"): draw()}, ())
+    request = f"GET feeders/feeder/proof?month={datetime.fromtimestamp(TRUE_TIME() - 7200, UTC):%Y-%m}"
+    await scene.must(request)
+    scene.set_clocks(-3600, 0)
+    assert (await scene.ask(request))[0] == 421

@@ -1,8 +1,10 @@
 """Gathering the replicas' signatures on a month's record, and checking them."""
 
 import csv
+import statistics
+import time
 from collections import Counter
-from collections.abc import Iterator
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import urlencode
@@ -10,6 +12,7 @@ from urllib.parse import urlencode
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from lowmere.core.grid.time import INTERVAL_S
 from lowmere.errors import Unavailable, UserError
 from lowmere.operator.connection import Connection, feeder_path, segment
 
@@ -53,7 +56,11 @@ def write_proof(api: Connection, feeder: str, month: str, out: Path | None, time
     operator, out = read_operator_config(api.config), out or Path(f"{segment(feeder)}-{month}.csv")
     if not (key := cluster_key_of(api.config, operator)):
         raise UserError(f"{api.config}: `cluster_key` is missing; copy it from a replica.toml")
-    answers = list(_ask_each(api, operator.replicas, feeder, {"month": month, "timezone": timezone}))
+    query: dict[str, object] = {"month": month, "timezone": timezone}
+    answers = _ask_each(api, operator.replicas, feeder, query)
+    if len({each.until_s for each in answers}) > 1:  # The middle one is no single wrong clock's.
+        until_s = statistics.median_high(each.until_s for each in answers)
+        answers = _ask_each(api, operator.replicas, feeder, query | {"until_s": until_s})
     tables = [each.table for each in answers]
     table = max(tables, key=tables.count).encode()
     try:
@@ -69,6 +76,7 @@ def write_proof(api: Connection, feeder: str, month: str, out: Path | None, time
         found = _summary(table, signed, key)
     except Malformed as error:
         raise Unavailable(f"no proof was written: {error}. See `lowmere status`, and try again") from None
+    _refuse_if_cut_short(datetime.fromisoformat(found.last))
     with writing(out):
         write_atomically(_signatures_of(out), encode_json(signed))
         write_atomically(out, table)
@@ -114,20 +122,31 @@ def _signatures_of(file: Path) -> Path:
 
 def _ask_each(
     api: Connection, urls: tuple[str, ...], feeder: str, query: dict[str, object]
-) -> Iterator["SignedProof"]:
-    """The answer of each replica that can give one. Raises Unavailable if none can."""
+) -> list["SignedProof"]:
+    """The answer of each replica that can give one. If none can, it raises the error that says most."""
     from lowmere.core.protocol.proof import SignedProof
 
+    answers, errors = [], list[Exception]()
     for url in urls:
         try:
             path = f"{feeder_path(feeder)}/proof?{urlencode(query)}"
-            answer = api.ask("GET", path, into=SignedProof, only=url, is_patient=False)
-        except Unavailable:
-            if url == urls[-1] and "until_s" not in query:
-                raise
-        else:
-            query = query | {"until_s": answer.until_s}
-            yield answer
+            answers.append(api.ask("GET", path, into=SignedProof, only=url, is_patient=False))
+        except UserError as error:  # A slow clock finds no record of a month that has just begun.
+            errors.append(error)
+    if not answers:
+        raise min(errors, key=lambda each: isinstance(each, Unavailable))
+    return answers
+
+
+def _refuse_if_cut_short(last: datetime) -> None:
+    """Raises Unavailable if a month has ended by this machine's clock, and its last row is not its last."""
+    end = last + timedelta(seconds=INTERVAL_S)
+    months_end = (last.replace(day=1, hour=0, minute=0) + timedelta(days=32)).replace(day=1)
+    if end < months_end and months_end.timestamp() <= time.time():
+        raise Unavailable(
+            f"no proof was written: the month has ended, but the replicas' table ends at {end.isoformat()}. "
+            "Try again in a minute, or else set their clocks or this machine's right"
+        )
 
 
 def _summary(table: bytes, signed: "ProofSignatures", key: bytes) -> ProofSummary:

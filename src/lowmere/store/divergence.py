@@ -250,7 +250,7 @@ def _lacks_evidence(keys: FeederKeys, live: Values, missing: Values, kept: int) 
 def _lacks_draws(keys: FeederKeys, live: Values, missing: Values, index: list[Segment]) -> bool:
     def recorded(values: Values, day: int) -> set[tuple[int, str]]:
         found = _between(values, keys.draws(day), keys.draws(day + 1)).values()
-        return {at for value in found for at in decode(value, Draws)}
+        return {at for value in found for at, draw in decode(value, Draws).items() if draw}
 
     span = keys.draws(0), keys.draws(layout.LAST)
     if not (theirs := _between(missing, *span)):

@@ -34,10 +34,7 @@ async def check_the_proof(world: World) -> None:
     proof = await world.operator.call("GET", f"{FEEDER}/proof?month={time_at(plant.FIRST):%Y-%m}")
     rows = csv.DictReader(proof["table"].splitlines())
     rows = [row for row in rows if datetime.fromisoformat(row["start"]) == time_at(plant.FIRST)]
-    unsummed = (each for each in world.feeder.branches if each.branch_id not in world.feeder.tree.summed)
-    only_timed = {f"export branch {each.branch_id}" for each in unsummed if each.export_cap_kw is None}
-    names = [row["constraint"] for row in rows if row["constraint"] not in only_timed]
-    assert sorted(names) == sorted(world.checker.caps.highest.keys() - only_timed), rows
+    assert sorted(row["constraint"] for row in rows) == sorted(world.checker.caps.highest), rows
     for row in rows:
         if row["constraint"].partition("branch ")[2] not in ("", *world.feeder.tree.summed):
             assert (row["over_cap"], row["draw_kw"]) == ("unknown", ""), row

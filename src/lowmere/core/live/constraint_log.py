@@ -15,7 +15,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.bounded import Bounded, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
-from lowmere.core.grid.time import INTERVAL_S
+from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
 from lowmere.core.limits.alarms import slot_in_words
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.interface import Measured
@@ -24,7 +24,7 @@ from lowmere.core.live.means import LONGEST_STEP_S, Flow, IntervalMeans, Interva
 from lowmere.core.live.meter_monitor import SILENT_S
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.running_mean import RunningMean
-from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus
+from lowmere.core.live.status import EXPORT, IMPORT, ConstraintStatus, Source
 
 LONG_OVER_S = {"meters": 30.0, "farms": 60.0}  # over the cap: longer than the loop needs for a step in load
 SEVERITY = "under", "may_be_over", "over"
@@ -35,6 +35,11 @@ class ClockDoubt(NamedTuple):
 
     error_s: float = 0.0  # by which it may be out, either way
     is_witnessed: bool = True  # by farms or the operator. If not, the readings prove nothing.
+
+    @property
+    def is_vouched_for(self) -> bool:
+        """Whether it has witnesses, and they agree with it."""
+        return self.is_witnessed and self.error_s < MAX_SKEW_S
 
     def notices(self) -> tuple[Alarm, ...]:
         """One if it may be out."""
@@ -72,7 +77,13 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         }
 
     def note(
-        self, now_s: float, constraint: Constraint, flow: Flow, clock: ClockDoubt, age_s: float = 0.0
+        self,
+        now_s: float,
+        constraint: Constraint,
+        flow: Flow,
+        clock: ClockDoubt,
+        age_s: float = 0.0,
+        source: Source = "meters",
     ) -> None:
         """Take a reading that is so old. It counts in the mean of the time at which it was taken."""
         cap_kw, possible = constraint.cap_kw(now_s), constraint.possible_in_a_gap(now_s)
@@ -85,7 +96,7 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         self._latest.note(now_s, flow)
         if clock.error_s:
             flow = flow._replace(bounds=flow.bounds.with_gap(clock.error_s / INTERVAL_S, possible))
-        self.means.note(taken_s, flow, then_cap_kw, possible, clock.is_witnessed)
+        self.means.note(taken_s, flow, then_cap_kw, possible, clock.is_vouched_for, source)
         if self.backfilled.intervals and taken_s // INTERVAL_S == now_s // INTERVAL_S:
             self._note_backfilled(taken_s, flow, then_cap_kw, possible)
         over_s = self._lasted_s(now_s, self.over_s)

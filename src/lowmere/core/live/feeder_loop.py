@@ -30,7 +30,7 @@ from lowmere.core.live.meters import METERS_NEEDED
 from lowmere.core.live.record import ConstraintState, Handover, LoopState
 from lowmere.core.live.report import Report
 from lowmere.core.live.response_time import ResponseTimes
-from lowmere.core.live.status import IMPORT, LiveStatus
+from lowmere.core.live.status import EXPORT, IMPORT, LiveStatus, Source, constraint_name
 from lowmere.core.secagg.live.values import TICK_S, Quantity, Ranges, SumReading
 
 _NO_FEEDER = Feeder("", 0.0, ())  # until the roster is known
@@ -212,14 +212,14 @@ class FeederLoop:
 
     def _log_reading(self, now_s: float, branch_id: str, taken_s: float, period_s: float = 0.0) -> None:
         self._has_new_reading = True
+        source: Source = "meters" if self.is_metered else "farms"
         for constraint, own in self._measured_at(branch_id):
             if own.gaps == Gaps():
                 own.first_read_s = float(now_s)
             own.gaps = own.gaps.with_reading(float(now_s))
             if flow := self._flow(now_s, constraint):
-                own.log.note(
-                    now_s, constraint, flow._replace(period_s=period_s), self._clock, now_s - taken_s
-                )
+                flow = flow._replace(period_s=period_s)
+                own.log.note(now_s, constraint, flow, self._clock, now_s - taken_s, source)
 
     def _check_meters(self, now_s: float) -> None:
         """Compare the meters with the sum of charging, and make up for what they are found to have missed."""
@@ -307,6 +307,17 @@ class FeederLoop:
     def intervals(self) -> Intervals:
         """The import in each recent interval."""
         return self.state.constraints[IMPORT].log.means.intervals
+
+    def caps_in_force(self, interval: int) -> list[str]:
+        """The names of its branches' caps and of its caps on export in an interval, measured or not."""
+        names = [EXPORT] * (self._feeder.export_cap_kw is not None)
+        names += [constraint_name("branch", each.branch_id) for each in self._feeder.branches]
+        for limit in self._caps.outlook.site_limits or () if self._caps else ():
+            if limit.branch_id and any(
+                start < interval + 1 and interval < end for start, end, _ in limit.spans
+            ):
+                names.append(constraint_name(EXPORT, limit.branch_id))
+        return names
 
     def handover(self, now_s: float) -> Handover:
         """All that the operator is shown, and that the next owner must go on from."""

@@ -10,6 +10,7 @@ from lowmere.core.grid.bounded import Bounded, Verdict, verdict_of
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
 from lowmere.core.grid.time import CAP_STEP_S, INTERVAL_S, MAX_SKEW_S
 from lowmere.core.live.meter_monitor import METER_ERROR, METER_MISMATCH, MOST_DRAW
+from lowmere.core.live.status import Source
 from lowmere.core.secagg.live.values import TICK_S
 
 COVERED = 0.8  # of an interval: the mean of fewer readings is not shown as the interval's
@@ -94,6 +95,18 @@ class MeasuredInterval(NamedTuple):
         return Bounded(self.least_kw, self.most_kw).with_gap(gap, Bounded(self.lowest_kw, self.highest_kw))
 
     @property
+    def vouched_s(self) -> float:
+        """The time that its readings cover, less that for which nothing vouched for their clock."""
+        return self.covered_s * (1 - self.unwitnessed)
+
+    @property
+    def proves_little(self) -> bool:
+        """Whether its readings, or the clock that dated them, leave over half of what is possible open."""
+        possible = Bounded(self.lowest_kw, self.highest_kw)
+        least_kw, most_kw = Bounded(self.least_kw, self.most_kw).with_gap(self.unwitnessed, possible)
+        return most_kw - least_kw > (self.highest_kw - self.lowest_kw) / 2
+
+    @property
     def proved_bounds(self) -> Bounded:
         """The same for the month's proof, in which readings that may be of another time prove nothing."""
         return self.bounds.with_gap(self.unwitnessed, Bounded(self.lowest_kw, self.highest_kw))
@@ -156,11 +169,22 @@ class IntervalMeans(Struct, omit_defaults=True):
     last_s: float = -math.inf  # of the last reading
     last: Flow = Flow(0.0, Bounded(0.0, 0.0))
     last_cap_kw: float = 0.0
+    sources: dict[int, tuple[Source, ...]] = {}  # of each interval's readings; 0.7.0 kept none
+    last_source: Source | None = None
+    last_vouched_s: float = -math.inf  # the time of the last reading whose clock something vouched for
 
     def note(
-        self, now_s: float, flow: Flow, cap_kw: float, possible: Bounded, is_witnessed: bool = True
+        self,
+        now_s: float,
+        flow: Flow,
+        cap_kw: float,
+        possible: Bounded,
+        is_witnessed: bool = True,
+        source: Source | None = None,
     ) -> None:
         """Take a reading. `possible` is what the flow can be at all."""
+        if is_witnessed:
+            self.last_vouched_s = now_s
         self._forget_misdated(now_s)
         from_s, last = self.last_s, self.last
         if 0 < now_s - from_s <= LONGEST_STEP_S:
@@ -173,23 +197,43 @@ class IntervalMeans(Struct, omit_defaults=True):
             first = MeasuredInterval._make(
                 [turn_s - from_s, last.kw, mean_cap_kw, *between, *possible, *doubts]
             )
-            self.add(interval, first)
+            self._file(interval, first, now_s)
             if turn_s < now_s:
-                self.add(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw))
+                self._file(interval + 1, first._replace(covered_s=now_s - turn_s, cap_kw=cap_kw), now_s)
         if 0 <= now_s - from_s < flow.period_s:
-            self._backdate(math.ceil(from_s / INTERVAL_S) - 1, flow.bounds, flow.period_s - (now_s - from_s))
-        self.last_s, self.last, self.last_cap_kw = now_s, flow, cap_kw
+            interval = math.ceil(from_s / INTERVAL_S) - 1
+            if not self._is_sealed(interval, now_s):
+                self._backdate(interval, flow.bounds, flow.period_s - (now_s - from_s))
+        self.last_s, self.last, self.last_cap_kw, self.last_source = now_s, flow, cap_kw, source
+
+    def _file(self, interval: int, more: MeasuredInterval, now_s: float) -> None:
+        """Add the time since the last reading to an interval, and note that reading's source."""
+        if self._is_sealed(interval, now_s):
+            return
+        known = self.sources.get(interval, ()) if interval in self.intervals else ()
+        self.add(interval, more)
+        if self.last_source and self.last_source not in known:
+            self.sources = {at: each for at, each in self.sources.items() if at in self.intervals}
+            self.sources[interval] = *known, self.last_source
+
+    def _is_sealed(self, interval: int, now_s: float) -> bool:
+        """Whether a clock that was vouched for has filled it, and one that is not has since gone back."""
+        if now_s >= self.last_vouched_s:
+            return False
+        return interval in self.intervals and self.intervals[interval].vouched_s > 0
 
     def _forget_misdated(self, now_s: float) -> None:
         """Make way for the true readings, where a fast clock has filled time that is yet to come.
 
         It may be this clock that is wrong, so it drops only readings that were too doubtful to prove much.
         """
+        has_gone_back = now_s < self.last_s - MAX_SKEW_S
         for interval in (now := int(now_s // INTERVAL_S)), now + 1:
             if (
                 (each := self.intervals.get(interval))
-                and each.covered_s > now_s - interval * INTERVAL_S + MAX_SKEW_S
-                and each.most_kw - each.least_kw > (each.highest_kw - each.lowest_kw) / 2
+                and (has_gone_back or each.covered_s > now_s - interval * INTERVAL_S + MAX_SKEW_S)
+                and each.proves_little
+                and not self._is_sealed(interval, now_s)
             ):
                 del self.intervals[interval]
 

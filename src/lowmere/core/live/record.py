@@ -108,6 +108,7 @@ class DrawRecord(Struct, frozen=True):
     now_s: float  # by the feeder's
     loop: Handover
     inherited_alarms: tuple[Alarm, ...]  # of the last owner, until this one has had time to raise them
+    binding_s: dict[tuple[int, str], float] = {}  # by recent interval and cap: the time with no room left
 
     @property
     def alarms(self) -> tuple[Alarm, ...]:

@@ -13,16 +13,19 @@ from msgspec import Meta
 from lowmere.core.grid.site import Feeder
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import interval_verdict
+from lowmere.core.live.record import DrawRecord
 from lowmere.core.live.status import EXPORT, IMPORT, constraint_name
 from lowmere.core.protocol.proof import SignedProof, sign_proof
 from lowmere.replica.api.feeders import read_settings
 from lowmere.replica.api.routes import NotFound, RequestContext, Routes
+from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.tables.times import zone_named
 from lowmere.runtime.tables.writing import as_text_cell
 from lowmere.store.client import read_record
-from lowmere.store.draws import Draws, RecordedDraw, read_draws
+from lowmere.store.draws import Draws, RecordedDraw, draws_in, merged, read_draws
 from lowmere.store.layout import FeederKeys
+from lowmere.store.upgrade import is_upgraded
 
 routes = Routes()
 
@@ -41,8 +44,9 @@ async def get_proof(
 ) -> SignedProof:
     """A month's draws and caps as CSV, with this replica's signature.
 
-    For the present month, pass one replica's `until_s` to the others, so that all sign the same table.
+    If the replicas' tables of the present month end at different times, ask them all for one `until_s`.
     """
+    await refuse_if_outvoted(call.client)
     zone, (year, number) = (
         zone_named(timezone or (await read_settings(call)).timezone),
         map(int, month.split("-")),
@@ -52,17 +56,25 @@ async def get_proof(
     now_s = call.clock.now_s()
     end_s = min(end_s, now_s, now_s - RECORDED_WITHIN_S if until_s is None else max(until_s, 0))
     intervals = range(int(start_s // INTERVAL_S), int(end_s // INTERVAL_S))
-    draws = (
-        await read_draws(call.client, feeder_id, intervals.start, intervals.stop, call.fetch_segment)
-        if intervals
-        else {}
-    )
-    if not draws:
+    draws = await _recorded(call, feeder_id, intervals) if intervals else {}
+    if not any(draws.values()):
         raise NotFound(f"no whole quarter-hour of a feeder {feeder_id} is recorded for {month}")
-    feeder = await read_record(call.client, FeederKeys(feeder_id).roster, Feeder)
-    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, _caps_of(feeder))
+    caps = []
+    if not await is_upgraded(
+        call.client
+    ):  # 0.7.0 adds today's caps, and a majority must sign the same table.
+        caps = _caps_of(await read_record(call.client, FeederKeys(feeder_id).roster, Feeder))
+    table = await asyncio.to_thread(proof_table, feeder_id, intervals, draws, zone, caps)
     signed = sign_proof(table.encode(), read_credentials(call.config))
     return SignedProof(table, int(intervals.stop * INTERVAL_S), signed)
+
+
+async def _recorded(call: RequestContext, feeder_id: str, intervals: range) -> Draws:
+    """With what is so far only in the last owner's record, as after an outage. The next will file that."""
+    record = await read_record(call.client, FeederKeys(feeder_id).live, DrawRecord)
+    unfiled = {at: each for at, each in draws_in(record).items() if at[0] in intervals} if record else {}
+    filed = await read_draws(call.client, feeder_id, intervals.start, intervals.stop, call.fetch_segment)
+    return merged(filed, unfiled)
 
 
 def _caps_of(feeder: Feeder | None) -> list[str]:
@@ -104,7 +116,8 @@ def _figures(draw: RecordedDraw | None) -> dict[str, str]:
     figures_kw = {"draw_kw": draw_kw, "least_kw": bounds.least, "most_kw": bounds.most, "cap_kw": cap_kw}
     figures_kw["excess_kw"] = max(draw_kw - cap_kw, 0)
     return {name: f"{kw:.3f}" for name, kw in figures_kw.items()} | {
-        "measured_by": "feeder meters" if draw.is_metered else "sum of farms",
+        "measured_by": "feeder meters and " * draw.has_both_sources
+        + ("feeder meters" if draw.is_metered else "sum of farms"),
         "measured_s": str(draw.covered_s),
         "over_cap": OVER_CAP[verdict],
         "doubt": _doubt(draw) if verdict == "may_be_over" else "",

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 
 from msgspec.structs import replace
 
@@ -39,12 +39,14 @@ from lowmere.replica.api.roster_change import (
 )
 from lowmere.replica.api.routes import Conflict, RequestContext, Routes, Stale, refuse_doubts
 from lowmere.replica.api.tariff import unknown_tariff_doubts
+from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.runtime.clock import INTERVAL_S
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Delete, Operation, Put, under
 from lowmere.store.credentials import Register, put_enrolments
+from lowmere.store.draws import last_draws
 from lowmere.store.logins import without_feeder
 from lowmere.store.roster_rule import on_another_feeder, once_confirmed, with_roster
 
@@ -123,7 +125,9 @@ async def set_rosters(
             writes.append(
                 resized({name: sizes[name] for name in sizes if name not in removed}, after.values())
             )
-        await call.commit(_event(before, after, groups), *writes, tidying=list(_tidying(sorted(removed))))
+        last = await for_each(sorted(removed), lambda each: last_draws(call.client, each))
+        tidying = [*chain.from_iterable(last.values()), *_tidying(sorted(removed))]
+        await call.commit(_event(before, after, groups), *writes, tidying=tidying)
     return [GroupResult(bool(each.before or each.after), each.waits_for, each.notes) for each in groups]
 
 

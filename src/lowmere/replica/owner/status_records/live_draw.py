@@ -17,13 +17,14 @@ from lowmere.core.live.constraint_log import overload_alarm
 from lowmere.core.live.means import KEPT_INTERVALS
 from lowmere.core.live.meters import RELEARN_S
 from lowmere.core.live.record import DrawRecord
+from lowmere.core.live.status import LiveStatus
 from lowmere.core.protocol.codec import Malformed, encode
 from lowmere.core.protocol.signal_messages import STEPS_PER_S
 from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
-from lowmere.store.draws import Draws, RecordedDraw, add_draws
+from lowmere.store.draws import Draws, add_draws, draws_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.upgrade import encode_gated
@@ -60,30 +61,26 @@ class _Recording:
     writer: OrderedWriter
     since_s: float  # uptime, when it took over the last owner's record
     alarms: tuple[Alarm, ...]  # of that record
+    binding_s: dict[tuple[int, str], float]  # as in `DrawRecord`
     kept: Draws = field(default_factory=dict)  # for the month's proof
     stored_s: tuple[float, float] = -math.inf, -math.inf  # by the wall clock, and by the feeder's
     inputs: object = None  # the owner's signal and outlook then
     findings: bytes = b""
-    binding_s: dict[tuple[int, str], float] = field(default_factory=dict)  # by interval and constraint
-    looked_s: float = math.inf  # when that was last added to
+    looked_s: float = math.inf  # when `binding_s` was last added to
 
-    def note_binding(self, record: DrawRecord) -> None:
+    def note_binding(self, now_s: float, status: LiveStatus) -> None:
         """Add the time since the last look to each cap that now binds."""
-        interval, into_s = divmod(record.now_s, INTERVAL_S)
-        lasted_s, self.looked_s = min(max(record.now_s - self.looked_s, 0.0), LONGEST_S), record.now_s
+        interval, into_s = divmod(now_s, INTERVAL_S)
+        lasted_s, self.looked_s = min(max(now_s - self.looked_s, 0.0), LONGEST_S), now_s
         self.binding_s = {
             at: s for at, s in self.binding_s.items() if abs(at[0] - interval) <= KEPT_INTERVALS
         }
         parts_s = {int(interval): min(lasted_s, into_s)}
         parts_s |= {int(interval) - 1: lasted_s - into_s} if lasted_s > into_s else {}
-        for each in record.loop.status.constraints:
+        for each in status.constraints:
             for number, part_s in parts_s.items():
                 at = number, each.name
                 self.binding_s[at] = min(self.binding_s.get(at, 0.0) + part_s * each.binds, INTERVAL_S)
-
-    def whole_binding_s(self, interval: int, name: str) -> int | None:
-        """None for an interval that this owner did not see."""
-        return round(self.binding_s[interval, name]) if (interval, name) in self.binding_s else None
 
 
 class DrawRecorder:
@@ -132,10 +129,9 @@ class DrawRecorder:
         now_s, recording, inputs = self._clock.now_s(), self._recordings[owner], _inputs_of(owner)
         alarms = recording.alarms if self._clock.uptime_s() < recording.since_s + RELEARN_S else ()
         alarms = tuple(each for each in alarms if each != _SHED) + (_SHED,) * owner.datagrams.is_shed
-        record = DrawRecord(
-            owner.fence, machine.round, time.time(), now_s, owner.live_loop.handover(now_s), alarms
-        )
-        recording.note_binding(record)
+        loop = owner.live_loop.handover(now_s)
+        recording.note_binding(now_s, loop.status)
+        record = DrawRecord(owner.fence, machine.round, time.time(), now_s, loop, alarms, recording.binding_s)
         if (findings := _findings_in(record)) == recording.findings and not is_due:
             return
         put = Put(FeederKeys(owner.feeder_id).live, encode_gated(record, owner.is_upgraded))
@@ -144,23 +140,20 @@ class DrawRecorder:
         await self._keep(owner, recording, record, now_s)
 
     async def _keep(self, owner: Owner, recording: _Recording, record: DrawRecord, now_s: float) -> None:
-        """Add the record's intervals that have ended to those that are kept for the month's proof."""
-        ended = {
-            (interval, name): RecordedDraw.of(
-                each, record.loop.status.source == "meters", recording.whole_binding_s(interval, name)
-            )
-            for name, own in record.loop.state.constraints.items()
-            for interval, each in own.log.for_proof.items()
-            if (interval + 1) * INTERVAL_S <= now_s
-        }
-        if ended != recording.kept:
-            await add_draws(self._client, owner.feeder_id, ended, _fence_of(owner))
-            recording.kept = ended
+        """Keep for the month's proof the record's intervals but the present one, and which caps now hold."""
+        now = int(now_s // INTERVAL_S)
+        draws = {at: each for at, each in draws_in(record).items() if at[0] != now}
+        if owner.is_upgraded:
+            draws |= {(now, name): None for name in owner.live_loop.caps_in_force(now)}
+        if news := {at: each for at, each in draws.items() if (at, each) not in recording.kept.items()}:
+            await add_draws(self._client, owner.feeder_id, news, _fence_of(owner))
+        recording.kept = draws
 
     async def _inherit(self, owner: Owner) -> None:
         record = await read_record(self._client, FeederKeys(owner.feeder_id).live, DrawRecord)
         writer = OrderedWriter(self._client, owner.fence)
-        recording = _Recording(writer, self._clock.uptime_s(), record.alarms if record else ())
+        alarms, binding_s = (record.alarms, record.binding_s) if record else ((), {})
+        recording = _Recording(writer, self._clock.uptime_s(), alarms, binding_s)
         if record:
             await self._keep(owner, recording, record, self._clock.now_s())
         self._recordings[owner] = recording
