@@ -45,3 +45,26 @@ In the model, with one large farm at 0 to 370 kW and steps to 106, 115 and 140% 
 On the real programs, twelve farms at 115% were brought to 97% of the cap. With two large farms under their floors at once, an overload within their draws could stay unproved.
 
 **Why it was undone.** A farm compared its live draw, in the clear, with levels that the owner picked. An owner could bisect that draw, and an honest one learned it at the crossing. P5 allows nothing per interval in a farm's message unmasked, and it wins over an alarm. So an overload within the floors again only stops charging, and one feeder meter is the way to get the alarm.
+
+## Last week decides
+
+Leaving all that floors can add unsure hid true overloads, for whole nights. A missed overload is worse than a false page. So a sum over the cap is now load, unless what the owner already holds explains it. Farms are asked for nothing new. `core/live/floors.py` has the rule, and `tests/live_loop/test_floors.py` its tests.
+
+| what could explain a sum | why, or why not |
+|---|---|
+| Last week's live sums | They hold charging, and take a week to gather |
+| The large farm's declared peaks, alone | A farm that was idle all week and then starts stays excused. That is the case that first showed the bug |
+| Those, and the hourly sum's worst day | Today's overload enters that within hours, and would then excuse itself |
+| **Those, and the worst day but for the latest, with a tenth more** | Chosen. By the second day the farm's declared peak shows its new load |
+| Hidden export, wherever farms declare sun | It ended the alarm at dawn. With no excuse at all, a feeder that a large array keeps under its cap paged. It now counts only where last week's demand was over the cap and its load under |
+
+Those were reasoned out. Only the chosen rule and the last row were run, once each.
+
+| run, with no meter | result |
+|---|---|
+| Twelve farms step to 115%, on the real programs | batteries give 169 kW, and the draw is 97% |
+| 24 farms at 117% on two nights, in a study | every round has the alarm from when the batteries are empty until the load falls |
+| Two fleets of 24 beside a nearly idle site whose connection is 120% of the cap, for five days | no round of 240 has an alarm |
+| 30 measured homes, with all of this day's changes to the loop | 0.688 of the best saving before, and 0.686 after; with two meters 0.950 and 0.948. No breach or alarm |
+
+**What stays.** New load beside an idle large farm pages up to a floor's worth too early. A large farm that starts within its floor, while the sum is as on an ordinary day, only stops charging.

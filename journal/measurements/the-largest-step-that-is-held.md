@@ -17,3 +17,5 @@ The meters' column is from before the change. Larger steps were not tried in the
 **Change.** In an interval's last minute, discharge is asked for with the cut, if the sure excess would breach the cap in the time that waiting takes. That needs a step of about a quarter of the cap. A wider margin would have cost room in every quarter-hour, and was not tried.
 
 **Cost.** After such a step, batteries may discharge for a tick or two where the cut alone would have done.
+
+**Slow batteries.** With [room kept for them](../fixes/live-loop/a-late-step-behind-slow-batteries.md), a step of 60% is held behind batteries that answer in 15 and 30 s too, by meters and by the sum.

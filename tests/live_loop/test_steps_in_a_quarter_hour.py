@@ -88,3 +88,11 @@ def test_a_mean_that_a_coming_rise_can_save_is_not_over():
     assert {status.verdict for status in hold(case, 50, 290)} == {"may_be_over"}
     *_, status = hold(case, 50, 330)
     assert status.last_verdict == "under"
+
+
+@pytest.mark.parametrize("steps_kw", [(1000.0, 1000.0, 200.0), (1000.0, 700.0, 950.0)], ids=str)
+def test_charging_that_two_meters_show_will_stop_in_time_is_under(steps_kw):
+    feeder = Stepped(steps_kw, 400.0, BOTH)
+    feeder.run(940)
+    verdicts = [feeder.status.constraints[0].verdict for _ in map(feeder.run, [10] * 22)]
+    assert verdicts.count("under") >= 20 and feeder.charged_kw[-1] > 300

@@ -125,14 +125,16 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
             untold_kw = max(whole.excess_kw_s - read.excess_kw_s, 0.0) / read.covered_s
             self.means.intervals[interval] = read._replace(untold_kw=untold_kw)
 
-    def _running_mean(self, now_s: float, flow: Flow | None, constraint: Constraint) -> RunningMean | None:
+    def _running_mean(
+        self, now_s: float, flow: Flow | None, constraint: Constraint, load_kw: float = math.inf
+    ) -> RunningMean | None:
         interval = int(now_s // INTERVAL_S)
         so_far, whole = self.means.intervals.get(interval), self.backfilled.intervals.get(interval)
         if whole and whole.covered_s > (so_far.covered_s if so_far else 0.0) + LONGEST_STEP_S:
             so_far = whole
         if not (flow and so_far):
             return None
-        return RunningMean.at(now_s, so_far, flow, constraint, self.caps.whole_kw(now_s, constraint))
+        return RunningMean.at(now_s, so_far, flow, constraint, self.caps.whole_kw(now_s, constraint), load_kw)
 
     def note_with_no_sum(self, now_s: float, constraint: Constraint, told: Flow, clock: ClockDoubt) -> None:
         """Take what meters tell with no sum to check. That is a figure only if it is over the cap."""
@@ -142,13 +144,15 @@ class ConstraintLog(Struct, dict=True, omit_defaults=True):
         elif self._has_no_sum:
             self.over_s = self.heading_over_s = None
 
-    def status(self, now_s: float, constraint: Constraint, flow: Flow | None) -> ConstraintStatus:
-        """What is measured under the cap, with `flow` as its fresh reading."""
+    def status(
+        self, now_s: float, constraint: Constraint, flow: Flow | None, load_kw: float = math.inf
+    ) -> ConstraintStatus:
+        """What is measured under the cap, with `flow` as its fresh reading, of which `load_kw` is load."""
         bounds, cap_kw = flow.bounds_alone if flow else None, constraint.cap_kw(now_s)
         verdict = verdict_of(bounds, cap_kw)
         is_noise = flow and flow.noise_kw and verdict == "may_be_over"
         mean = self._latest.mean_under(cap_kw) if is_noise else None
-        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, constraint)
+        verdict, running = "under" if mean else verdict, self._running_mean(now_s, flow, constraint, load_kw)
         is_by_mean = running is not None and SEVERITY.index(running.verdict) > SEVERITY.index(verdict)
         last = self.means.intervals.get(int(max(self.read_s, 0.0) // INTERVAL_S) - 1)
         return ConstraintStatus(

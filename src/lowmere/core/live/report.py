@@ -1,5 +1,6 @@
 """What the operator is shown of the live loop: each constraint's status, the last signal, and the alarms."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -74,10 +75,12 @@ class Report(NamedTuple):
     def _status_of(self, constraint: Constraint) -> ConstraintStatus:
         now_s, own = self.now_s, self.state.constraints[constraint.name]
         flow = self.state.source(constraint, self.is_metered).flow(now_s, constraint)
-        status, summed = own.log.status(now_s, constraint, flow), self.state.sums[constraint.branch_id]
+        sent, summed = self._sent(constraint), self.state.sums[constraint.branch_id]
+        charging_kw = sent.seen.draw_kw - sent.seen.load_kw if sent else -math.inf
+        status = own.log.status(now_s, constraint, flow, flow.bounds.most - charging_kw if flow else math.inf)
         if not (self.is_metered or summed.checking.over_cap(now_s, status.cap_kw, constraint.side)):
             status = replace(status, source="farms")
-        if sent := self._sent(constraint):
+        if sent:
             is_full = flow and flow.kw + sent.seen.reserve_kw > (1 - BINDS_UNDER) * status.cap_kw
             binds = (sent.decision.cut or is_full) and (constraint.side > 0 or sent.seen.draw_kw > 0)
             status = replace(status, binds=bool(binds), reserved_kw=float(sent.seen.reserve_kw))

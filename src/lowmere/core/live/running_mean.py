@@ -4,6 +4,7 @@ A cap is on a quarter-hour's mean, so a reading under the cap is no good news af
 Time with no reading is left out here, unless the meters backfill it. `constraint_log.with_gap` allows for it.
 """
 
+import math
 from typing import NamedTuple
 
 from lowmere.core.grid.bounded import Verdict
@@ -19,19 +20,26 @@ class RunningMean(NamedTuple):
     flow: Flow
     left_s: float
     left_cap_kw: float  # the mean cap of that time
-    held_kw: float  # the mean flow that the loop can be relied on to keep to in it
+    left_most_kw: float  # the most that the flow's mean in it can be, once the loop has answered each step
     whole_cap_kw: float  # the mean cap of the whole quarter-hour, with any time that was not measured
 
     @classmethod
     def at(
-        cls, now_s: float, so_far: MeasuredInterval, flow: Flow, constraint: Constraint, whole_cap_kw: float
+        cls,
+        now_s: float,
+        so_far: MeasuredInterval,
+        flow: Flow,
+        constraint: Constraint,
+        whole_cap_kw: float,
+        load_kw: float,
     ) -> "RunningMean":
-        """Solar is curtailed for a coming cut in export. Batteries may be unable to cover one in import."""
+        """Solar is curtailed for a coming cut in export. One in import may leave all of `load_kw`."""
         steps, cap_kw = constraint.steps_ahead(now_s), constraint.cap_kw(now_s)
-        left_s = sum(lasts_s for lasts_s, _ in steps)
+        left_s, most_kw = sum(lasts_s for lasts_s, _ in steps), min(flow.bounds.most, cap_kw)
+        load_kw = load_kw if constraint.side > 0 else -math.inf
         left_cap_kw = cap_kw + sum(lasts_s * (kw - cap_kw) for lasts_s, kw in steps) / left_s
-        held_kw = cap_kw if constraint.side > 0 else min(cap_kw, left_cap_kw)
-        return cls(so_far, flow, left_s, left_cap_kw, held_kw, whole_cap_kw)
+        shed_kw_s = sum(lasts_s * max(most_kw - max(kw, load_kw), 0.0) for lasts_s, kw in steps)
+        return cls(so_far, flow, left_s, left_cap_kw, most_kw - shed_kw_s / left_s, whole_cap_kw)
 
     @property
     def projected_kw(self) -> float:
@@ -57,7 +65,7 @@ class RunningMean(NamedTuple):
         least_kw_s = so_far.least_kw * so_far.covered_s + min(self.flow.bounds.least, 0.0) * unknown_s
         if least_kw_s > self.whole_cap_kw * (so_far.covered_s + unknown_s):
             return "over"
-        most_kw = self._at_end(so_far.most_kw, min(self.flow.bounds.most, self.held_kw))
+        most_kw = self._at_end(so_far.most_kw, self.left_most_kw)
         return "may_be_over" if most_kw > self.projected_cap_kw or so_far.mean_kw > so_far.cap_kw else "under"
 
     def _at_end(self, so_far_kw: float, now_kw: float) -> float:
