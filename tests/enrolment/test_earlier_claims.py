@@ -18,7 +18,7 @@ from lowmere.store import layout
 from lowmere.store.after_theft import kept_enrolments
 from lowmere.store.client import Delete
 from lowmere.store.credentials import Enrolment, KeyClaim, put_enrolments, read_register
-from lowmere.store.latest_keys import LOOK_S, LatestKeys, read_undisputed_claims
+from lowmere.store.latest_keys import LOOK_S, LatestKeys, read_claims, read_disputes, undisputed
 from tests.schedules.etcd import Etcd
 
 ENROLMENT_KEY, KEYS = bytes(32), layout.FeederKeys("north")
@@ -112,7 +112,8 @@ class Remembering(Etcd):
     async def is_kept(self) -> bool:
         """By a confirmation, after the replica has restarted."""
         await LatestKeys(self, "a", self.file).look(is_on_hold=True)
-        register, claims = await read_register(self, "north"), await read_undisputed_claims(self, KEYS)
+        register = await read_register(self, "north")
+        claims = undisputed(await read_claims(self, "north"), await read_disputes(self))
         return bool(kept_enrolments(register, claims, public_key(ENROLMENT_KEY))["hill"].key)
 
 

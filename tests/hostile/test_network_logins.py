@@ -18,7 +18,7 @@ OWN = {
     "DELETE feeders/feeder/caps/x",
     "GET feeders/feeder/proof",
 }
-ANYONES = {"GET revision", "GET session"}
+ANYONES = {"GET revision", "GET session", "POST caps/load"}  # The last names its feeders in its body.
 
 
 @pytest.fixture
@@ -50,6 +50,19 @@ async def test_every_other_route_is_refused(scene, token, feeder_id, own):
 async def test_a_query_cannot_name_another_feeder(scene, token):
     await scene.must("POST feeders/other/caps", {"cap_kw": 500})
     assert await scene.ask("GET feeders/feeder/caps?feeder_id=other", token=token) == (200, [])
+
+
+@pytest.mark.parametrize("other", ["other", "missing"])
+@pytest.mark.parametrize("is_dry_run", [False, True])
+async def test_a_load_cannot_name_another_feeder(scene, token, other, is_dry_run):
+    request, own, before = (
+        f"POST caps/load?dry_run={is_dry_run}",
+        {"feeder": [{"cap_kw": 500}]},
+        await scene.changes(),
+    )
+    status, answer = await scene.ask(request, own | {other: [{"cap_kw": 500}]}, token=token)
+    assert status == 403 and "other" not in answer["error"] and await scene.changes() == before
+    assert (await scene.ask(request, own, token=token))[0] == 200
 
 
 async def test_it_is_told_nothing_of_the_replicas_in_an_outage(scene, token):

@@ -26,7 +26,7 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.notices import notice_of
-from lowmere.store.pages import read_last
+from lowmere.store.pages import read_items, read_last
 from lowmere.store.segments import AUDIT, Fetch, fetch_values, no_history, number_of, segments_in
 
 MOST_SEGMENTS = 100  # hold far more entries than may be asked for
@@ -144,11 +144,26 @@ def _outvoting_time_s(beats: list[Item]) -> float | None:
 
 async def read_changes(client: Client, limit: int, fetch: Fetch = no_history) -> list[AuditEntry]:
     """The last `limit` entries of the audit log, newest first."""
-    found = {each.key: each.value for each in await read_last(client, layout.CHANGES, limit)}
+    return list((await read_changes_by_id(client, limit, fetch)).values())
+
+
+async def read_changes_by_id(
+    client: Client, limit: int, fetch: Fetch = no_history, before: str = ""
+) -> dict[str, AuditEntry]:
+    """As `read_changes`, by the ends of their keys. With `before`, only those older than that one."""
+    end = layout.CHANGES + before if before else None
+    found = {each.key: each.value for each in await read_last(client, layout.CHANGES, limit, end)}
     # Any that have moved meanwhile are in this later read.
-    index = await read_last(client, f"{layout.SEGMENTS}{AUDIT}/", min(limit, MOST_SEGMENTS))
+    prefix = f"{layout.SEGMENTS}{AUDIT}/"
+    if end:  # Segments are named by their last entries, so any later one may reach back this far.
+        index = (await read_items(client, under(prefix)))[::-1]
+    else:
+        index = await read_last(client, prefix, min(limit, MOST_SEGMENTS))
     for segment in segments_in(each.key for each in index):
         if len(found) >= limit and number_of(sorted(found)[-limit]) > segment.last:
             break
-        found |= await fetch_values(segment, fetch)
-    return [decode(found[key], AuditEntry) for key in sorted(found, reverse=True)[:limit]]
+        if not end or segment.first <= number_of(end):
+            values = await fetch_values(segment, fetch)
+            found |= {key: value for key, value in values.items() if not end or key < end}
+    newest = sorted(found, reverse=True)[:limit]
+    return {key.removeprefix(layout.CHANGES): decode(found[key], AuditEntry) for key in newest}

@@ -23,6 +23,7 @@ from lowmere.store import layout
 from lowmere.store.batching import MOST_TOGETHER
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, unchanged, under, value_of
 from lowmere.store.credentials import NEW, MeterEnrolment, Meters, put_enrolments
+from lowmere.store.feeder_log import Fenced
 from lowmere.store.logins import Operator
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.upgrade import OPEN_GATE
@@ -120,7 +121,10 @@ async def read_feeder_config(
     keys = layout.FeederKeys(feeder_id)
     gets = [*map(Get, (keys.roster, keys.caps, layout.GAP, layout.UNREVIEWED))]
     found = await client.txn((), gets + _book_reads(_round_days(interval)), deadline_s=deadline_s)
-    (roster,), caps, gap, unreviewed, (settings,), *tariffs = found.items
+    rosters, caps, gap, unreviewed, (settings,), *tariffs = found.items
+    if not rosters:
+        raise Fenced  # The feeder has been removed, and its owner's key with it.
+    (roster,) = rosters
     return FeederConfig(
         (settings.revision, roster.revision),
         decode(settings.value, Settings),

@@ -14,7 +14,7 @@ import contextlib
 import hashlib
 import itertools
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +22,7 @@ from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.core.protocol.key_changes import leads_to
 from lowmere.runtime.files import write_atomically
 from lowmere.store import layout
+from lowmere.store.all_feeders import for_all, pages_of
 from lowmere.store.client import Client, Get, Item, Put, StoreUnavailable, read_record, unchanged, under
 from lowmere.store.credentials import KeyClaim
 from lowmere.store.notices import keep_watching
@@ -81,14 +82,19 @@ class LatestKeys:
 
     async def look(self, is_on_hold: bool) -> int:
         """Reads the claims that may have changed, and counts them. On hold it stores which it disputes."""
-        feeder_ids = await read_record(self._client, layout.FEEDERS, dict[str, int])
+        sizes = await read_record(self._client, layout.FEEDERS, dict[str, int]) or {}
         registers, disputed, count = await self._client.revisions([under(layout.REGISTERS)]), [], 0
-        for keys in map(layout.FeederKeys, feeder_ids or ()):
-            revision = registers.get(keys.register, 0)
-            if is_on_hold or revision != self._registers.get(keys.register):
-                claims = await read_items(self._client, under(keys.claims))
+        due = {
+            feeder_id: size
+            for feeder_id, size in sizes.items()
+            if is_on_hold
+            or registers.get(key := layout.FeederKeys(feeder_id).register, 0) != self._registers.get(key)
+        }
+        for page in pages_of(due):
+            for feeder_id, claims in (await for_all(self._client, page, read_claims)).items():
                 disputed += await asyncio.to_thread(self._disputed, claims)
-                self._registers[keys.register], count = revision, count + len(claims)
+                key = layout.FeederKeys(feeder_id).register
+                self._registers[key], count = registers.get(key, 0), count + len(claims)
         if is_on_hold:
             (stored,) = await self._client.read(Get(self._key))
             if (value := encode(disputed)) != (stored[0].value if stored else encode([])):
@@ -122,13 +128,23 @@ class LatestKeys:
         return True
 
 
-async def read_undisputed_claims(client: Client, keys: layout.FeederKeys) -> dict[str, bytes]:
-    """A feeder's stored claims by key, without those that any replica disputes."""
-    claims, disputed = await read_span(client, under(keys.claims)), set[bytes]()
+async def read_claims(client: Client, feeder_id: str) -> list[Item]:
+    """A feeder's stored claims."""
+    return await read_items(client, under(layout.FeederKeys(feeder_id).claims))
+
+
+async def read_disputes(client: Client) -> set[bytes]:
+    """The names of the claims that any replica disputes."""
+    disputed = set[bytes]()
     for value in (await read_span(client, under(layout.DISPUTES))).values():
         with contextlib.suppress(Malformed):  # A thief wrote it.
             disputed.update(decode(value, list[bytes]))
-    return {key: value for key, value in claims.items() if _name(value) not in disputed}
+    return disputed
+
+
+def undisputed(claims: Iterable[Item], disputes: Set[bytes]) -> dict[str, bytes]:
+    """The claims by key, without the disputed ones."""
+    return {each.key: each.value for each in claims if _name(each.value) not in disputes}
 
 
 def _name(claim: bytes) -> bytes:

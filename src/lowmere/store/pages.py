@@ -45,14 +45,17 @@ async def read_span(client: Client, span: Get) -> dict[str, bytes]:
     return {item.key: item.value for item in await read_items(client, span)}
 
 
-async def read_last(client: Client, prefix: str, limit: int) -> list[Item]:
+async def read_last(client: Client, prefix: str, limit: int, end: str | None = None) -> list[Item]:
     """The last items under a prefix whose keys go on with a time in nanoseconds, newest first.
 
+    With `end`, they are the last before that key.
     etcd reads the whole of a range to find its last keys, so this looks back over ever longer times.
     """
-    items, end, now_s = list[Item](), under(prefix).end, time.time()
+    items, end, now_s = list[Item](), end or under(prefix).end, time.time()
     for back_s in LOOKS_BACK_S:
         first = f"{prefix}{int(max(now_s - back_s, 0) * 1e9):020}"
+        if end and first >= end:
+            continue
         span = Get(first, end, limit - len(items), descending=True)
         items += (await client.txn((), [span], deadline_s=DEADLINE_S)).items[0]
         if len(items) == limit:

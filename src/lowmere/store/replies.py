@@ -13,6 +13,11 @@ class StoreUnavailable(Exception):
 class BadRequest(Exception):
     """Our own mistake, such as one key put twice. Nothing was written, and trying again won't help."""
 
+    @property
+    def is_too_large(self) -> bool:
+        """Whether etcd, or gRPC before it, refused the request for its size."""
+        return "request is too large" in str(self) or "larger than max" in str(self)
+
 
 class Pair(Struct):
     """A key as it is stored."""

@@ -8,6 +8,8 @@ from msgspec import Meta, Struct
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.logins import Role
 
+PAGE_CHANGES = 100_000  # entries of the audit log in one answer
+
 
 class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
     """Someone who may log in, and their role."""
@@ -37,3 +39,4 @@ class ListedAuditEntry(Struct, frozen=True):
     kind: AuditKind
     target: str
     value: float | None
+    id: str = ""  # to give as `before`, for the entries that are older

@@ -5,19 +5,22 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from datetime import UTC, datetime
 from functools import cache, partial
+from typing import Annotated, NamedTuple
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Feeder
 from lowmere.core.grid.tariff import LATER_HORIZON
 from lowmere.core.grid.time import CAP_STEP_S, CAP_STEPS, MAX_SKEW_S, NO_END
 from lowmere.core.protocol.caps import AT_ONCE, TemporaryCap, usual_cap_kw
-from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.codec import encode
 from lowmere.errors import UserError
 from lowmere.replica.answers.caps import ListedCap
 from lowmere.replica.api import new_caps
 from lowmere.replica.api.cap_holders import NOT_JOINED, holders_of, read_unable
-from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.feeders import chosen, for_feeders, named_feeders, read_settings, roster_and_caps
+from lowmere.replica.api.login import NAMED_FEEDERS, name_among
 from lowmere.replica.api.new_caps import NewTemporaryCap
 from lowmere.replica.api.routes import (
     Done,
@@ -48,14 +51,13 @@ async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
     await refuse_if_outvoted(call.client)
     await named_feeders(call.client, feeder_id)
-    keys = layout.FeederKeys(feeder_id)
-    (roster,), stored = await call.read(keys.roster, keys.caps)
-    step, feeder = int(call.clock.now_s() // CAP_STEP_S), decode(roster.value, Feeder)
+    feeder, stored = await roster_and_caps(call, feeder_id)
+    step = int(call.clock.now_s() // CAP_STEP_S)
     now = step // CAP_STEPS
     caps = (cap for cap in caps_in(stored, now) if cap.steps.stop > step)
     # An event's limit is stored even if it is over the usual cap, in case that is raised.
     caps = (cap for cap in caps if not cap.event_id or _may_bind(cap, feeder))
-    listed = [_shown(cap) for cap in caps if cap.as_of(now).announced <= now]
+    listed = list(map(_shown, caps))  # Even one that was set after `now`, since our clock may be slow.
     holders = cache(partial(holders_of, feeder, unable=await read_unable(call.client, feeder, now)))
     return [
         replace(cap, unheld=holders(cap.branch_id, cap.site_id).why_unheld(cap.direction, cap.cap_kw))
@@ -74,7 +76,8 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     The live signal and farms' shares go by it from its start. While a cap on summed import is under what
     their last round checked, farms keep to their shares.
     """
-    return await _add(call, feeder_id, [body], insist)
+    await named_feeders(call.client, feeder_id)
+    return await _store(call, {feeder_id: await _added(call, feeder_id, [body], insist)})
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps/load", role="operator", for_networks=True)
@@ -86,27 +89,80 @@ async def load_caps(
     dry_run: bool = False,
 ) -> Done:
     """Set several caps, all or none. Those that have ended, or that are set already, are passed over."""
-    coming = [each for each in body if not each.end or each.end.timestamp() > call.clock.now_s()]
+    await named_feeders(call.client, feeder_id)
+    return await _store(call, {feeder_id: await _loaded(call, feeder_id, body, insist)}, dry_run)
+
+
+@routes.post("/api/v1/caps/load", role="operator", for_networks=True)
+async def load_on_several_feeders(
+    call: RequestContext,
+    body: Annotated[dict[str, list[NewTemporaryCap]], Meta(min_length=1)],
+    insist: bool = False,
+    dry_run: bool = False,
+) -> Done:
+    """Load several feeders' caps, all or none."""
+    call.request[NAMED_FEEDERS] = tuple(body)
+    name_among((await call.client.read(Get(layout.OPERATORS)))[0], call.request, "operator")
+    sizes = await named_feeders(call.client, None)
+
+    async def loaded(call: RequestContext, feeder_id: str) -> _NewCaps:
+        try:
+            chosen(sizes, feeder_id)
+            return await _loaded(call, feeder_id, body[feeder_id], insist)
+        except UserError as error:
+            raise type(error)(f"feeder {feeder_id[:80]}: {error}") from None
+
+    return await _store(
+        call, await for_feeders(call, {name: sizes.get(name, 0) for name in body}, loaded), dry_run
+    )
+
+
+class _NewCaps(NamedTuple):
+    """A checked change to one feeder's caps."""
+
+    message: str
+    new: Sequence[TemporaryCap] = ()
+    writes: Sequence[Put] = ()
+
+
+async def _store(call: RequestContext, by_feeder: dict[str, _NewCaps], is_dry_run: bool = False) -> Done:
+    if not is_dry_run and (writes := [write for each in by_feeder.values() for write in each.writes]):
+        await call.commit(_event(by_feeder), *writes)
+    return Done("\n".join(each.message for each in by_feeder.values()))
+
+
+def _event(by_feeder: dict[str, _NewCaps]) -> AuditEvent:
+    if not (capped := {feeder_id: each.new for feeder_id, each in by_feeder.items() if each.new}):
+        return AuditEvent(f"loaded caps that were set already, on {', '.join(by_feeder)}")
+    (feeder_id, *others), new = capped, [cap for own in capped.values() for cap in own]
+    return AuditEvent(
+        "; ".join(f"capped {name} at {caps_in_words(own)}" for name, own in capped.items()),
+        AuditKind.CAP,
+        "" if others else _target(feeder_id, new[0]) if len(new) == 1 else feeder_id,
+        min(cap.cap_kw for cap in new),
+        tuple(map(cap_id, new)),
+    )
+
+
+async def _loaded(
+    call: RequestContext, feeder_id: str, asked: Sequence[NewTemporaryCap], insist: bool
+) -> _NewCaps:
+    coming = [each for each in asked if not each.end or each.end.timestamp() > call.clock.now_s()]
     if not coming:
-        await named_feeders(call.client, feeder_id)
-        return Done(f"All the caps for {feeder_id} have ended, so none is set.")
-    done = await _add(call, feeder_id, coming, insist, is_load=True, is_dry_run=dry_run)
-    ended = len(body) - len(coming)
-    return Done(f"{done.message} Passed over {ended:,} that had ended.") if ended else done
+        return _NewCaps(f"All the caps for {feeder_id} have ended, so none is set.")
+    done, ended = await _added(call, feeder_id, coming, insist, is_load=True), len(asked) - len(coming)
+    return done._replace(message=f"{done.message} Passed over {ended:,} that had ended.") if ended else done
 
 
-async def _add(
+async def _added(
     call: RequestContext,
     feeder_id: str,
     asked: Sequence[NewTemporaryCap],
     insist: bool,
     is_load: bool = False,
-    is_dry_run: bool = False,
-) -> Done:
-    await named_feeders(call.client, feeder_id)
+) -> _NewCaps:
     keys, timezone = layout.FeederKeys(feeder_id), (await read_settings(call)).timezone
-    (roster,), stored = await call.read(keys.roster, keys.caps)
-    feeder, now_s = decode(roster.value, Feeder), call.clock.now_s()
+    (feeder, stored), now_s = await roster_and_caps(call, feeder_id), call.clock.now_s()
     _refuse_too_many(sum(len(each.caps_kw) for each in asked))
     new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
     unable = {}
@@ -120,7 +176,8 @@ async def _add(
         schedules = Counter(cap.target for cap in before if cap.schedule)  # A restore can leave two.
         known = {_as_asked(cap, now_s) for cap in before if not cap.schedule or schedules[cap.target] == 1}
         if not (new := [cap for cap in dict.fromkeys(new) if _as_asked(cap, now_s) not in known]):
-            return Done(f"{feeder_id} has these caps already.")
+            # They are written all the same, so that a cancellation that was held up can't land after this.
+            return _NewCaps(f"{feeder_id} has these caps already.", (), [Put(keys.caps, stored[0].value)])
     scheduled = {cap.target for cap in new if cap.schedule}
     replaced = [cap for cap in before if cap.schedule and cap.target in scheduled]
     kept = [cap for cap in before if cap not in replaced]
@@ -138,16 +195,7 @@ async def _add(
     message = f"{feeder_id} is capped at {words}.{consequence}{_remarks(new, kept, feeder)}"
     message += f" That replaces {caps_in_words(replaced)}." if replaced else ""
     message += "".join(map(_schedule_in_words, new[:MOST_IN_WORDS]))
-    what = AuditEvent(
-        f"capped {feeder_id} at {words}",
-        AuditKind.CAP,
-        _target(feeder_id, new[0]) if len(new) == 1 else feeder_id,
-        min(cap.cap_kw for cap in new),
-        tuple(map(cap_id, new)),
-    )
-    if not is_dry_run:
-        await call.commit(what, Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new])))
-    return Done(message)
+    return _NewCaps(message, new, [Put(keys.caps, encode([*lately_ended(stored, now), *kept, *new]))])
 
 
 def _refuse_too_many(count: int) -> None:

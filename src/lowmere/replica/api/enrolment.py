@@ -17,6 +17,7 @@ from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.errors import UserError
 from lowmere.replica.api.clock import check_clock_against_rounds
 from lowmere.replica.api.feeders import (
+    for_feeders,
     home_of,
     named_feeders,
     put_roster,
@@ -35,11 +36,12 @@ from lowmere.replica.ownership.heartbeat import (
 from lowmere.replica.signer.signing import read_credentials
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.store import layout
+from lowmere.store.all_feeders import for_all, pages_of
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.catalogue import exchange_replica_list
 from lowmere.store.client import Put, StoreUnavailable, under
-from lowmere.store.credentials import Enrolment, KeyClaim, MeterEnrolment, Register
+from lowmere.store.credentials import Enrolment, KeyClaim, MeterEnrolment, Register, read_register
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.recovery_marker import marker_in
 
@@ -111,9 +113,9 @@ async def _invite(call: RequestContext, by_feeder: dict[str, Invitations]) -> Do
     if any(each.enrolment_key.hex() != call.config.enrolment_key for each in by_feeder.values()):
         raise Conflict("this enrolment key is not the one that the cluster was founded with")
     await check_clock_against_rounds(call.client, call.clock.now_s())  # or they could last far too long
-    puts = []
+    puts, registers = [], await for_feeders(call, dict.fromkeys(by_feeder, 0), register_of)
     for feeder_id, body in by_feeder.items():
-        register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
+        register, until_s = registers[feeder_id], call.clock.now_s() + body.life_s
         if strangers := body.keys.keys() - register.sites.keys():
             raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
         invited = {
@@ -200,7 +202,8 @@ class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
 @routes.post("/api/v1/rotate-farms", role="operator")
 async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
     """Ask every farm that has joined, and is not revoked, to replace its keys."""
-    count = sum([await _rotate_feeder(call, each) for each in await named_feeders(call.client, None)])
+    pages = pages_of(await named_feeders(call.client, None))
+    count = sum([await _rotate_feeders(call, page) for page in pages])
     return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
 
 
@@ -214,12 +217,16 @@ def _marked_as_installed(register: Register, site_id: str) -> list[Put]:
 
 
 @update
-async def _rotate_feeder(call: RequestContext, feeder_id: str) -> int:
-    register = await register_of(call, feeder_id)
-    if asked := _asked_to_rotate(register, register.sites):
-        what = AuditEvent(f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys")
-        await call.commit(what, register.put(asked))
-    return len(asked)
+async def _rotate_feeders(call: RequestContext, sizes: dict[str, int]) -> int:
+    """Asks these feeders' farms in one change, and counts them. A feeder that has gone is passed over."""
+    registers = filter(None, (await for_all(call.client, sizes, read_register)).values())
+    asking = [(each, asked) for each in registers if (asked := _asked_to_rotate(each, each.sites))]
+    if count := sum(len(asked) for _, asked in asking):
+        call.conditions.extend(condition for each, _ in asking for condition in each.unchanged())
+        where = f"feeder{'s' * (len(asking) > 1)} {', '.join(each.feeder.feeder_id for each, _ in asking)}"
+        what = AuditEvent(f"asked {count} farm(s) of {where} to rotate their keys")
+        await call.commit(what, *(each.put(asked) for each, asked in asking))
+    return count
 
 
 def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:

@@ -20,7 +20,7 @@ from lowmere.core.grid.site import (
 from lowmere.core.protocol.price_book import checked_tariff_id
 from lowmere.core.secagg.noise import NoiseFloor
 from lowmere.replica.answers.farms import CapKw, EnrolmentStatus, FarmRow, ListedFarm
-from lowmere.replica.api.feeders import home_of, put_roster, read_sizes, register_of, registers_of
+from lowmere.replica.api.feeders import chosen, for_feeders, home_of, put_roster, read_sizes, register_of
 from lowmere.replica.api.roster_change import Stored, change_to, checked, resized, writes_for
 from lowmere.replica.api.routes import (
     Conflict,
@@ -32,9 +32,9 @@ from lowmere.replica.api.routes import (
     refuse_doubts,
 )
 from lowmere.replica.api.tariff import unknown_tariff_doubts
-from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.replica.owner.status_records.farm_reports import read_reports
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
+from lowmere.store.all_feeders import for_all
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.credentials import NEW, Register
@@ -109,9 +109,9 @@ async def list_farms(call: RequestContext, feeder_id: str = "", site_id: str = "
     if site_id:
         registers = [await home_of(call, site_id)]
     else:
-        registers = list((await registers_of(call, [feeder_id] if feeder_id else sizes)).values())
-    feeder_ids, farms = [each.feeder.feeder_id for each in registers], []
-    by_feeder = await for_each(feeder_ids, lambda each: read_reports(call.client, each))
+        registers = list((await for_feeders(call, chosen(sizes, feeder_id or None), register_of)).values())
+    listed, farms = {each.feeder.feeder_id: len(each.sites) for each in registers}, []
+    by_feeder = await for_all(call.client, listed, read_reports)
     for register, reports in zip(registers, by_feeder.values(), strict=True):
         for each in [site_id] if site_id else register.sites:
             farm, report = _listed(call, register, each), reports.get(each)

@@ -6,7 +6,7 @@ from collections.abc import Set
 from lowmere.core.grid.site import Feeder
 from lowmere.core.protocol.codec import decode
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, value_of
+from lowmere.store.client import Client, Get, Item, unchanged, value_of
 from lowmere.store.credentials import Register, read_register
 from lowmere.store.tables import Table, refresh
 
@@ -19,13 +19,20 @@ class Homes:
 
     async def find(self, client: Client, site_id: str) -> Register | None:
         """The register of a farm's feeder, if any has the farm. No commit depends on this read."""
-        (sizes,) = await client.read(Get(layout.FEEDERS))
-        listed = value_of(sizes, dict[str, int], {})
-        if register := await self._known_home(client, site_id, listed):
-            return register
-        async with self._refreshing:
-            await refresh(client, self._site_ids)
-        return await self._known_home(client, site_id, listed)
+        while True:
+            (sizes,) = await client.read(Get(layout.FEEDERS))
+            listed = value_of(sizes, dict[str, int], {})
+            if register := await self._known_home(client, site_id, listed):
+                return register
+            async with self._refreshing:
+                await refresh(client, self._site_ids)
+            if not any(site_id in each for each in self._site_ids.rows.values()):
+                return None
+            if register := await self._known_home(client, site_id, listed):
+                return register
+            # A roster had it a moment ago. It may have been moved since the feeders were listed.
+            if (await client.txn([unchanged(layout.FEEDERS, sizes)], ())).succeeded:
+                return None
 
     async def any_listed(
         self, client: Client, site_ids: Set[str], feeder_ids: Set[str]

@@ -34,6 +34,7 @@ REFRESH_S = 1.0
 UNPROMPTED_TURNS = 20  # The logins are read at one turn in so many, even if the watch reports no change.
 ROLE = web.RequestKey("role", str)  # of whoever has been let in
 FOR_NETWORKS = web.RequestKey("for_networks", bool)  # of its route
+NAMED_FEEDERS = web.RequestKey("named_feeders", tuple)  # in its body, once a handler has read that
 LOGOUT_STAMP = web.RequestKey("logout_stamp", str)  # of their login, for a new cookie
 TLS_KEY = web.AppKey("tls_key", EllipticCurvePrivateKey)  # this replica's, as in the replica list
 SESSIONS = web.AppKey("sessions", Sessions)
@@ -206,8 +207,8 @@ def name_among(logins: list[Item], request: web.Request, role: Role) -> str:
         unknown = "this token is not known, or has been removed"
         raise web.HTTPUnauthorized(text=unknown if shown_digest(request) else NOT_OURS)
     if sender.role == "network":
-        feeder_id = request.match_info.get("feeder_id")
-        if not request.get(FOR_NETWORKS) or feeder_id not in (None, *sender.feeders):
+        named = {request.match_info.get("feeder_id"), *request.get(NAMED_FEEDERS, ())}
+        if not request.get(FOR_NETWORKS) or named - {None, *sender.feeders}:
             raise web.HTTPForbidden(text=f"{sender.name} has only the caps and proofs of its own feeders")
     elif role == "operator" and sender.role != role:
         raise web.HTTPForbidden(text=f"{sender.name} is a viewer, and may only look")

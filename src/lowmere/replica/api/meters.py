@@ -13,12 +13,18 @@ from lowmere.core.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_NOTE, F
 from lowmere.core.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.replica.answers.feeders import FeederMeters, ListedMeter, MeterAdded
 from lowmere.replica.api.enrolment import check_clock_for_joining, must_be_open, worker_addresses
-from lowmere.replica.api.feeders import named_feeders, put_roster, register_of, registers_of
+from lowmere.replica.api.feeders import (
+    chosen,
+    for_feeders,
+    put_roster,
+    read_sizes,
+    register_of,
+)
 from lowmere.replica.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
-from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.pki.authority import fingerprint, offered_key
 from lowmere.runtime.pki.tokens import holder_of, new_token
+from lowmere.store.all_feeders import for_all
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.credentials import MeterEnrolment, Meters, read_meters, token_sha256
@@ -50,8 +56,11 @@ class LoopChange(PartialChange, frozen=True):
 async def list_meters(call: RequestContext, feeder_id: str = "") -> list[FeederMeters]:
     """The meters and the live loop's settings of every feeder, or of one."""
     await refuse_if_outvoted(call.client)
-    registers = await registers_of(call, await named_feeders(call.client, feeder_id or None))
-    by_feeder = await for_each(registers, lambda each: read_meters(call.client, each))
+    sizes = chosen(await read_sizes(call), feeder_id or None)
+    registers, by_feeder = (
+        await for_feeders(call, sizes, register_of),
+        await for_all(call.client, sizes, read_meters),
+    )
     listed, now_s = [], call.clock.now_s()
     for each, meters in by_feeder.items():
         feeder = registers[each].feeder

@@ -4,15 +4,14 @@ from datetime import UTC, datetime
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import astuple
 
 from lowmere.core.protocol.codec import encode
-from lowmere.replica.answers.logins import ListedAuditEntry, NewToken, OperatorAccount
+from lowmere.replica.answers.logins import PAGE_CHANGES, ListedAuditEntry, NewToken, OperatorAccount
 from lowmere.replica.api.caller import revision_base
 from lowmere.replica.api.feeders import read_sizes
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.store import layout
-from lowmere.store.audit import AuditEvent, read_changes
+from lowmere.store.audit import AuditEvent, read_changes_by_id
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Put, RevisionIs
 from lowmere.store.credentials import new_operator, read_operators
@@ -24,12 +23,23 @@ routes = Routes()
 
 @routes.get("/api/v1/changes", role="viewer")
 async def list_changes(
-    call: RequestContext, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
+    call: RequestContext,
+    limit: Annotated[int, Meta(ge=1, le=PAGE_CHANGES)] = 50,
+    before: Annotated[str, Meta(pattern=r"^([0-9]{20}(-[0-9a-z]{1,32})?)?(?!\n)$")] = "",
 ) -> list[ListedAuditEntry]:
-    """Every change, with who made it. The newest comes first."""
-    changes = await read_changes(call.client, limit, call.fetch_segment)
+    """Every change, with who made it, newest first. With `before`, those that are older than that `id`."""
+    changes = await read_changes_by_id(call.client, limit, call.fetch_segment, before)
     return [
-        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), *astuple(each)[1:]) for each in changes
+        ListedAuditEntry(
+            datetime.fromtimestamp(each.time_s, UTC),
+            each.who,
+            each.what,
+            each.kind,
+            each.target,
+            each.value,
+            id,
+        )
+        for id, each in changes.items()
     ]
 
 

@@ -10,10 +10,9 @@ from msgspec.structs import replace
 from lowmere.core.protocol.codec import Number, encode
 from lowmere.core.protocol.overrides import GoBack
 from lowmere.core.protocol.policy import STARTING_POLICY, Policy
-from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.feeders import for_feeders, named_feeders, read_settings
 from lowmere.replica.api.rounds import ended_round
 from lowmere.replica.api.routes import Conflict, Done, NotFound, RequestContext, Routes
-from lowmere.replica.monitoring.each_feeder import for_each
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
@@ -21,7 +20,7 @@ from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.votes import VOTE_S, read_head
+from lowmere.store.votes import VOTE_S, StoredHead, read_head
 
 routes = Routes()
 
@@ -47,19 +46,27 @@ async def pause(call: RequestContext, body: FeederSelection) -> Done:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
     what = f"paused publishing on {body}"
     await store_orders(call, body, what, AuditKind.PAUSE, paused=True, holds_go_back=True)
-    feeder_ids = await named_feeders(call.client, body.feeder_id)
+    sizes = await named_feeders(call.client, body.feeder_id)
     until_s = asyncio.get_running_loop().time() + VOTE_S
-    to_come = (await for_each(feeder_ids, lambda each: _versions_to_come(call, each, until_s))).values()
+    to_come = (
+        await for_feeders(call, sizes, lambda call, each: _versions_to_come(call, each, until_s))
+    ).values()
     return Done(f"Publishing is paused on {body}.{''.join(to_come)} `lowmere resume` undoes the pause.")
+
+
+async def _head_once_signed(call: RequestContext, feeder_id: str, until_s: float) -> StoredHead | None:
+    """A feeder's head. A version that is being signed is awaited, so that it goes out before the answer."""
+    keys, cluster_key = FeederKeys(feeder_id), bytes.fromhex(call.config.cluster_key)
+    if (last := await read_head(call.client, keys, cluster_key)) and last.is_waiting:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(until_s):
+                last = await read_head(call.client, keys, cluster_key, math.inf)
+    return last
 
 
 async def _versions_to_come(call: RequestContext, feeder_id: str, until_s: float) -> str:
     """Sentences about a stored version, which a pause can't stop (P1), and a going back, which it holds."""
-    keys, cluster_key, said = FeederKeys(feeder_id), bytes.fromhex(call.config.cluster_key), ""
-    if (last := await read_head(call.client, keys, cluster_key)) and last.is_waiting:
-        with contextlib.suppress(TimeoutError):  # One that is being signed goes out before the confirmation.
-            async with asyncio.timeout_at(until_s):
-                last = await read_head(call.client, keys, cluster_key, math.inf)
+    keys, said, last = FeederKeys(feeder_id), "", await _head_once_signed(call, feeder_id, until_s)
     newest = last.active_version if last else 0
     if last and last.is_waiting:
         said = (
@@ -112,7 +119,14 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
     orders = replace(orders, go_back=back, holds_go_back=False, paused=orders.paused or body.pause)
     await call.commit(event, Put(keys.orders, encode(orders)))
     then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
-    return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
+    last = await _head_once_signed(call, feeder_id, asyncio.get_running_loop().time() + VOTE_S)
+    next_one = f"The next version of {feeder_id}"
+    if last and last.is_waiting and last.outcome.version <= newest:  # Farms may get it at any moment (P1).
+        next_one = (
+            f"Version {last.outcome.version} of {feeder_id} was stored before this, and goes out once it is "
+            "signed. The one after it"
+        )
+    return Done(f"{next_one} will be version {version}, checked afresh. {then}")
 
 
 async def _policy_of(call: RequestContext, feeder_id: str, version: int) -> Policy:

@@ -20,6 +20,7 @@ from lowmere.replica.monitoring.diagnosis import CHARGING_HELD
 from lowmere.replica.monitoring.health import Health, ReplicaHealth
 from lowmere.runtime.pki.replica_list_cache import HEADER, list_from_text
 from lowmere.store import layout
+from lowmere.store.all_feeders import for_all
 from lowmere.store.audit import AuditEvent
 from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Client, Put, StoreUnavailable, under
@@ -338,15 +339,17 @@ async def _change(
 async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, listed: ReplicaList) -> None:
     """Raises Conflict if no replica of the next list has signed a feeder's active version (P1)."""
     cluster_key = bytes.fromhex(call.config.cluster_key)
-    for feeder_id in await named_feeders(call.client, None):
-        keys = layout.FeederKeys(feeder_id)
+
+    async def check(client: Client, feeder_id: str) -> None:
         with contextlib.suppress(Malformed):  # A head that can't be read holds no version.
-            if await loses_its_version(call.client, keys, cluster_key, last, listed):
+            if await loses_its_version(client, layout.FeederKeys(feeder_id), cluster_key, last, listed):
                 raise Conflict(
                     f"no other replica is known to have signed the version that feeder {feeder_id}'s farms "
                     "hold, so they could give it up; try again after the next round. If that feeder's rounds "
                     "wait for farms that won't come, `lowmere confirm-clock` starts them"
                 )
+
+    await for_all(call.client, await named_feeders(call.client, None), check)
 
 
 def _check_revokes_no_other(listed: ReplicaList, last: ReplicaList, running: Collection[str]) -> None:

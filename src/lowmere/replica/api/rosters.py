@@ -26,7 +26,7 @@ from lowmere.replica.answers.rosters import (
     StoredRoster,
 )
 from lowmere.replica.api.caps import caps_in_words
-from lowmere.replica.api.feeders import read_sizes, register_of
+from lowmere.replica.api.feeders import for_feeders, read_sizes, register_of
 from lowmere.replica.api.operators import operators_of
 from lowmere.replica.api.roster_change import (
     Arrivals,
@@ -66,7 +66,7 @@ async def list_rosters(call: RequestContext, after: str = "") -> RosterPage:
             break
         page.append(feeder_id)
     is_same_listing = list(call.conditions)
-    registers = await asyncio.gather(*(register_of(call, each) for each in page))
+    registers = (await for_feeders(call, {each: sizes[each] for each in page}, register_of)).values()
     if not (await call.client.txn(is_same_listing, ())).succeeded:
         raise Stale  # A farm could be listed on two feeders.
     rosters = [
@@ -135,7 +135,9 @@ async def _prepare(
     call: RequestContext, sizes: Mapping[str, int], wanted: Sequence[NewRoster], insist: bool
 ) -> _Group:
     """The writes for one group: its rosters, or the lower shares that must be confirmed first."""
-    stored = {each.feeder_id: await _read(call, each, each.feeder_id in sizes) for each in wanted}
+    by_id = {each.feeder_id: each for each in wanted}
+    own = {name: sizes.get(name, 0) for name in by_id}
+    stored = await for_feeders(call, own, lambda call, name: _read(call, by_id[name], name in sizes))
     before = {name: each.register.feeder for name, each in stored.items() if name in sizes}
     after, now_s = _as_kept(stored, [each.roster for each in wanted if each.roster]), call.clock.now_s()
     were = {site_id: site for site_id, (_, site) in homes_of(before.values()).items()}
@@ -149,8 +151,13 @@ async def _prepare(
     except Misfit:
         return _lowering(stored, after, now_s)
     group = _Group(before, after)
-    for feeder_id, (register, arrivals) in registers.items():
-        change = await writes_for(call, stored[feeder_id], register, arrivals.caps)
+    changes = await for_feeders(
+        call,
+        {name: own[name] for name in registers},
+        lambda call, name: writes_for(call, stored[name], registers[name][0], registers[name][1].caps),
+    )
+    for feeder_id, change in changes.items():
+        register, arrivals = registers[feeder_id]
         group.writes += change.writes
         lost = [
             cap for cap in change.lost_caps if not any(cap in each.caps for _, each in registers.values())

@@ -23,7 +23,18 @@ from lowmere.replica.history import History
 from lowmere.runtime.clock import Clock
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
-from lowmere.store.client import Client, Condition, Delete, Get, Item, Operation, Put, RevisionIs, unchanged
+from lowmere.store.client import (
+    BadRequest,
+    Client,
+    Condition,
+    Delete,
+    Get,
+    Item,
+    Operation,
+    Put,
+    RevisionIs,
+    unchanged,
+)
 from lowmere.store.logins import Role
 from lowmere.store.recovery_marker import marker_in
 from lowmere.store.segments import Segment
@@ -40,6 +51,10 @@ class NotFound(UserError):
 
 class Conflict(UserError):
     """The request is well formed, but the cluster's state rules it out."""
+
+
+class TooLarge(UserError):
+    """The change needs a larger write than the store takes."""
 
 
 class NoOwner(UserError):
@@ -131,6 +146,13 @@ class Transaction:
         is_stored = True  # for all that is known, if the store doesn't answer
         try:
             is_stored = await change(self.client, who, what, conditions, writes)
+        except BadRequest as error:
+            is_stored = False
+            if error.is_too_large:
+                raise TooLarge(
+                    "this change is too large for one write to the store; make it in parts"
+                ) from None
+            raise
         finally:
             self._on_tried(is_stored)
         return is_stored
@@ -209,8 +231,8 @@ def refuse_doubts(doubts: Iterable[Doubt], insist: bool) -> None:
 class Route:
     """One method and path, the role that it needs, and its handler.
 
-    One that is `for_networks` also serves a network operator, if any feeder in its path is theirs. Its answer
-    must then tell of nothing but that feeder.
+    One that is `for_networks` also serves a network operator, if any feeder in its path is theirs, and any
+    that its handler puts in `NAMED_FEEDERS`. Its answer must then tell of nothing but those.
     """
 
     def __init__(

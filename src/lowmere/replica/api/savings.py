@@ -1,7 +1,7 @@
 """Routes that show the money that farms have saved together."""
 
 import asyncio
-from datetime import date, datetime, time, timedelta
+from datetime import datetime, time, timedelta
 from typing import Annotated
 from zoneinfo import ZoneInfo
 
@@ -10,13 +10,12 @@ from msgspec import Meta
 from lowmere.core.grid.time import local_time
 from lowmere.core.protocol.savings import DaysSaving
 from lowmere.core.protocol.settings import Settings
-from lowmere.replica.api.feeders import named_feeders, read_settings
+from lowmere.replica.api.feeders import for_feeders, named_feeders, read_settings
 from lowmere.replica.api.routes import RequestContext, Routes
 from lowmere.store.feeder_log import count_evidence, read_evidence
 
 routes = Routes()
 
-AT_ONCE = 16  # reads, each of which waits for a majority of the store
 SEARCHED_ROUNDS = 24  # of a day whose last round had no sum
 
 
@@ -30,30 +29,24 @@ async def list_savings(
     A day before the feeder's first round is left out.
     """
     await named_feeders(call.client, feeder_id)
-    return [each for each in await _savings(call, [(feeder_id, ago) for ago in range(days)]) if each]
+    settings = await read_settings(call)
+    found = await asyncio.gather(*(_last_summed(call, feeder_id, settings, ago) for ago in range(days)))
+    return [each for each in found if each]
 
 
 @routes.get("/api/v1/savings", role="viewer")
 async def list_yesterdays_savings(call: RequestContext) -> dict[str, DaysSaving]:
     """What each feeder's farms saved yesterday. A feeder that has had no secure sum today is left out."""
-    feeder_ids = await named_feeders(call.client, None)
-    found = await _savings(call, [(feeder_id, 0) for feeder_id in feeder_ids])
-    return {feeder_id: each for feeder_id, each in zip(feeder_ids, found, strict=True) if each}
-
-
-async def _savings(call: RequestContext, wanted: list[tuple[str, int]]) -> list[DaysSaving | None]:
-    """The saving that each feeder last summed, so many days ago."""
-    settings, found = await read_settings(call), list[DaysSaving | None]()
-    today = local_time(call.clock.now_s(), settings.timezone).date()
-    for first in range(0, len(wanted), AT_ONCE):
-        batch = [(feeder_id, today - timedelta(ago)) for feeder_id, ago in wanted[first : first + AT_ONCE]]
-        found += await asyncio.gather(*(_last_summed(call, settings, *each) for each in batch))
-    return found
+    sizes, settings = await named_feeders(call.client, None), await read_settings(call)
+    found = await for_feeders(call, sizes, lambda call, each: _last_summed(call, each, settings, 0))
+    return {feeder_id: each for feeder_id, each in found.items() if each}
 
 
 async def _last_summed(
-    call: RequestContext, settings: Settings, feeder_id: str, day: date
+    call: RequestContext, feeder_id: str, settings: Settings, days_ago: int
 ) -> DaysSaving | None:
+    """The saving that a feeder last summed on that day."""
+    day = local_time(call.clock.now_s(), settings.timezone).date() - timedelta(days_ago)
     midnights = (datetime.combine(day + timedelta(n), time(), ZoneInfo(settings.timezone)) for n in (0, 1))
     before, last = (settings.round_at(each.timestamp() - 0.001) for each in midnights)
     for limit in (1, SEARCHED_ROUNDS) if last > max(before, 0) else ():

@@ -42,7 +42,7 @@ from lowmere.replica.api.homes import Homes
 from lowmere.replica.api.login import CONFIG, FOR_NETWORKS, LOGINS, SESSIONS, TLS_KEY, Logins, bearer_token
 from lowmere.replica.api.openapi import describe
 from lowmere.replica.api.roster_change import Misfit
-from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
+from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route, TooLarge
 from lowmere.replica.api.usual_reads import usual_reads
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
@@ -92,6 +92,7 @@ STATUS_CODES: dict[type, int] = {
     NotFound: 404,
     Conflict: 409,
     Misfit: 409,
+    TooLarge: 413,
     WrongClock: 421,
     NoOwner: 503,
     MissingHistory: 503,
@@ -221,7 +222,8 @@ class Api:
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         request[FOR_NETWORKS] = route.for_networks
-        caller = Caller(request, backup.PATIENCE_S if route.handler is backup.restore_backup else PATIENCE_S)
+        is_long = route.handler in (backup.restore_backup, confirmation.confirm)
+        caller = Caller(request, backup.PATIENCE_S if is_long else PATIENCE_S)
         try:
             answer = await self._answer(route, request, caller)
         except web.HTTPClientError as error:

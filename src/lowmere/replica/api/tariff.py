@@ -229,7 +229,9 @@ async def unload_tariff(call: RequestContext, tariff_id: str) -> Done:
     if tariff_id.startswith(MARKET):
         writes.append(Delete(layout.CURRENCIES + tariff_id))
     writes += await _keeping_past_prices(call, tariff_id, keeps_coming=False)
-    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *writes)
+    # With nothing to delete, it must still stop a load that was held up. See `Transaction.commit`.
+    marking = [] if any(isinstance(each, Delete) for each in writes) else [Put(layout.DELETED, b"")]
+    await call.commit(AuditEvent(what, AuditKind.TARIFF, tariff_id), *writes, tidying=marking)
     return Done(f"{what[0].upper()}{what[1:]}.")
 
 

@@ -57,19 +57,22 @@ class Listings:
         self.revoked: dict[str, int] = {}  # how many of each feeder's installed farms
         self._notice = -1  # the operator's last change when they were read
         self._rosters, self._revoked = Table(layout.ROSTERS, _Roster.of), Table(layout.REGISTERS, _revoked_in)
+        self._sizes = Table.of(layout.FEEDERS, dict[str, int])
         self._caps = Table.of(layout.CAPS, tuple[TemporaryCap, ...])
         self._coverage: tuple[tuple[int, int], tuple[TariffCoverage, ...]] | None = None
 
-    async def refresh(self, client: Client, sizes: dict[str, int], notice: int) -> None:
-        """Read whatever the operator has changed."""
+    async def refresh(self, client: Client, sizes: dict[str, int], notice: int) -> dict[str, int]:
+        """Read whatever the operator has changed. Returns the feeders' sizes, as of those rosters."""
         if notice == self._notice and sizes.keys() <= self.by_feeder.keys():
-            return
-        await refresh(client, self._rosters, self._revoked, self._caps)
+            return sizes
+        await refresh(client, self._sizes, self._rosters, self._revoked, self._caps)
+        sizes = self._sizes.rows.get(layout.feeder_of(layout.FEEDERS), sizes)
         for feeder_id in sizes:
             listing, _, installed = self._rosters.rows.get(feeder_id) or _Roster(Listing(), {}, frozenset())
             self.by_feeder[feeder_id] = listing._replace(temporary=self._caps.rows.get(feeder_id, ()))
             self.revoked[feeder_id] = len(installed.intersection(self._revoked.rows.get(feeder_id, ())))
         self._notice = notice
+        return sizes
 
     async def tariffs(
         self, client: Client, sizes: dict[str, int], interval: int, notice: int

@@ -166,7 +166,7 @@ class Monitor:
             settings, sizes, gap, notice = await _read_settings(client)
         except HalfRestored:
             return self._while_restoring(replicas, RESTORING)
-        await self._listings.refresh(client, sizes, notice)
+        sizes = await self._listings.refresh(client, sizes, notice)
         self._detector.is_upgraded = self._detector.is_upgraded or await is_upgraded(client)
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
