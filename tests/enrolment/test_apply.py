@@ -17,6 +17,7 @@ from lowmere.core.protocol.messages import Hello, SiteConfigAck, to_farm
 from lowmere.errors import Unavailable, UserError
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.operator import rosters
+from lowmere.operator.commands import as_one_command, note_change
 from lowmere.operator.rosters import apply, export, read_stored
 from lowmere.provision.roster_folder import write_folder
 from lowmere.replica.answers.rosters import NewRoster, NewRosters
@@ -97,6 +98,8 @@ class Coop:
             answer = self.run(
                 set_rosters(self.call, body, **{key: value == "true" for key, value in query.items()})
             )
+            if "dry_run" not in query:
+                note_change(is_confirmed=True)
             self.on_request(True)
         return msgspec.json.decode(msgspec.json.encode(answer), type=into or object)
 
@@ -105,7 +108,7 @@ class Coop:
         return folder
 
     def apply(self, *feeders: Feeder, **options):
-        return apply(self, self.folder(*feeders), **{"wait_s": 0, "consent": True} | options)
+        return as_one_command(apply)(self, self.folder(*feeders), **{"wait_s": 0, "consent": True} | options)
 
     def rosters(self) -> dict[str, Feeder]:
         return {name: each.roster for name, each in read_stored(self).items()}
@@ -180,6 +183,26 @@ def test_a_holiday_that_is_set_while_apply_waits_for_consent_is_not_undone(coop_
         apply(coop, tmp_path / "out", consent=consent)
     assert not isinstance(refusal.value, Unavailable) and coop.rosters() == {"north": NORTH}
     assert coop.ask("GET", "holidays") == ["2027-12-25"]
+
+
+def test_only_the_folder_that_began_a_wait_for_lower_shares_gives_it_up(coop_of, tmp_path):
+    coop = coop_of(NORTH)
+    export(coop, mine := tmp_path / "mine")
+    rows = (sites := mine / "sites.csv").read_text()
+    sites.write_text(rows.replace("a,north,50", "a,north,40").replace("b,north,50", "b,north,60"))
+    assert apply(coop, mine).waiting == {"north": ["a"]}
+    export(coop, theirs := tmp_path / "theirs")
+    before = dict(coop.store.items)
+    assert not apply(coop, theirs).differences and coop.store.items == before
+    sites.write_text(rows)
+    apply(coop, mine)
+    assert not coop.register("north").asked_kw
+
+
+@pytest.mark.parametrize("site_id", ["'=y", "''-y", "'y", "=y"])
+def test_a_farm_named_like_a_quoted_formula_is_exported_as_itself(coop_of, tmp_path, site_id):
+    export(coop := coop_of(feeder("north", 100, farm(site_id))), tmp_path / "out")
+    assert not apply(coop, tmp_path / "out", dry_run=True).differences
 
 
 def test_an_export_applies_though_caps_were_lowered_under_their_firm_caps(coop_of, tmp_path):

@@ -24,7 +24,7 @@ def add(
     ] = None,
 ) -> None:
     """Print a new token, for a copy of operator.toml. For a browser or a program, see `lowmere tokens`."""
-    made = api.client.operators.add(name, viewer=viewer, feeders=feeder or ())
+    made = api.client.operators.add(name, viewer=viewer, feeders=feeder or None)
     api.show(made, made.token)
 
 

@@ -10,6 +10,7 @@ import typer
 
 from lowmere.cli.shared_options import Command, with_options
 from lowmere.operator import Client
+from lowmere.operator.commands import as_one_command
 
 OperatorToml = Annotated[
     Path, typer.Option("--config", envvar="LOWMERE_OPERATOR", help="Your operator.toml.", dir_okay=False)
@@ -46,7 +47,7 @@ def _api_client(config: OperatorToml = ApiClient.config, json: Json = False) -> 
 def with_api_options(command: Command) -> Command:
     """The command with the options --config and --json in place of its parameter `api`, if it has one."""
     takes_api = "api" in inspect.signature(command).parameters
-    return with_options("api", _api_client)(command) if takes_api else command
+    return with_options("api", _api_client)(as_one_command(command)) if takes_api else command
 
 
 def show(result: Any, json: bool, text: str) -> None:

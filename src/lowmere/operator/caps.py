@@ -1,15 +1,18 @@
 """The client's calls for temporary caps."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import datetime
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from lowmere.errors import UserError
-from lowmere.operator.connection import Calls, feeder_path, segment
+from lowmere.operator.connection import Calls, Connection, TooLarge, feeder_path, in_parts, segment
 
 if TYPE_CHECKING:
     from lowmere.replica.answers.caps import ListedCap
+
+MOST_TOGETHER = 20_000  # caps of several feeders in one change, so that a replica checks them in seconds
 
 
 class Caps(Calls):
@@ -45,18 +48,12 @@ class Caps(Calls):
         self._api.warn(review.conclude(insist))
         for cap in (each for own in by_feeder.values() for each in own if timezone and "schedule" in each):
             cap["schedule"]["timezone"] = timezone
-
-        def post(feeder_id: str, is_dry_run: bool) -> str:
-            path = f"{feeder_path(feeder_id)}/caps/load?" + f"insist={insist}&dry_run={is_dry_run}".lower()
-            try:
-                return self._api.change("POST", path, by_feeder[feeder_id])
-            except UserError as error:
-                error.args = (f"{file}, feeder {feeder_id}: {error}",)
-                raise
-
-        for feeder_id in list(by_feeder)[1:]:  # so that a mistake for any feeder changes none
-            post(feeder_id, is_dry_run=True)
-        return "\n".join(post(feeder_id, is_dry_run=False) for feeder_id in by_feeder)
+        try:
+            return _load(self._api, by_feeder, insist)
+        except UserError as error:
+            named = f", feeder {next(iter(by_feeder))}" if len(by_feeder) == 1 else ""
+            error.args = (f"{file}{named}: {error}",)
+            raise
 
     def list(self, feeder: str) -> "Sequence[ListedCap]":
         """The caps that are in force or to come."""
@@ -67,3 +64,34 @@ class Caps(Calls):
     def cancel(self, feeder: str, id: str) -> str:
         """Cancels a cap or a schedule."""
         return self._api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
+
+
+def _load(api: Connection, by_feeder: Mapping[str, Sequence[Any]], insist: bool) -> str:
+    """Loads the caps in one change. If they don't fit in one, all are checked before any part is stored."""
+    said, stored = list[str](), list[str]()
+
+    def post(feeder_ids: Sequence[str], is_dry_run: bool = False) -> None:
+        query, (first, *others) = f"insist={insist}&dry_run={is_dry_run}".lower(), feeder_ids
+        body = {feeder_id: by_feeder[feeder_id] for feeder_id in feeder_ids}
+        if not others:
+            message = api.change("POST", f"{feeder_path(first)}/caps/load?{query}", body[first])
+        elif sum(map(len, body.values())) <= MOST_TOGETHER:
+            message = api.change("POST", f"caps/load?{query}", body)
+        else:
+            raise TooLarge
+        if not is_dry_run:
+            said.append(message)
+            stored.extend(feeder_ids)
+
+    try:
+        post(list(by_feeder))
+    except TooLarge:
+        in_parts(list(by_feeder), partial(post, is_dry_run=True))
+        try:
+            in_parts(list(by_feeder), post)
+        except UserError as error:
+            if stored:
+                how_far = f"the caps of its first {len(stored):,} feeder(s), up to {stored[-1]}, are stored"
+                error.args = (f"{how_far}; run this again. It stopped because: {error}",)
+            raise
+    return "\n".join(said)

@@ -14,6 +14,7 @@ import msgspec
 from lowmere.errors import Unavailable, UserError
 from lowmere.operator import backup, proof
 from lowmere.operator.caps import Caps
+from lowmere.operator.commands import Commands
 from lowmere.operator.connection import Connection, NoQuorum, feeder_path, segment
 from lowmere.operator.farms import Farms
 from lowmere.operator.feeders import Feeders
@@ -22,7 +23,7 @@ from lowmere.operator.logins import Logins, bound_tokens
 from lowmere.operator.meters import Meters
 from lowmere.operator.replicas import ReplicaSet, skip_rounds
 from lowmere.operator.tariffs import Tariffs
-from lowmere.replica.answers.logins import ListedAuditEntry
+from lowmere.replica.answers.logins import PAGE_CHANGES, ListedAuditEntry
 from lowmere.replica.answers.rounds import RoundDetail, RoundSummary
 from lowmere.store.restored import Restored
 
@@ -31,12 +32,13 @@ if TYPE_CHECKING:
     from lowmere.replica.monitoring.health import FeederDetail, Health
 
 
-class Client:
+class Client(Commands):
     """One co-op, reached as an operator.toml says. Each method does what the command of its name does.
 
     A call goes to the first replica that can answer, and whose keys have not been revoked. A change returns
     once a majority has stored it. Calls raise UserError for bad input, Denied for a bad login, and
-    Unavailable with no quorum. `tell` is given what a command would print on stderr.
+    Unavailable with no quorum or once part of the work is done. `tell` is given what a command would print
+    on stderr.
     """
 
     def __init__(
@@ -131,7 +133,17 @@ class Client:
 
     def changes(self, last: int = 50) -> list[ListedAuditEntry]:
         """Who changed what, newest first."""
-        return self._api.get(f"changes?limit={last}", list[ListedAuditEntry])
+        found, before = list[ListedAuditEntry](), ""
+        while True:
+            limit = min(last - len(found), PAGE_CHANGES)
+            page = self._api.get(f"changes?limit={limit}&before={segment(before)}", list[ListedAuditEntry])
+            found += page
+            is_last = len(page) < limit or len(found) == last
+            if page and not page[-1].id and (before or not is_last):
+                raise UserError(f"to read over {PAGE_CHANGES:,} changes, upgrade every replica first")
+            if is_last:
+                return found
+            before = page[-1].id
 
     def tokens(self, token: str | None = None) -> dict[str, str]:
         """A token's bound form for each replica, by name. By default it is this login's."""

@@ -6,22 +6,24 @@ import logging
 import math
 import re
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from datetime import date
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
-from urllib.parse import quote, urlsplit
+from urllib.parse import parse_qsl, quote, urlsplit
 
 import msgspec
 
 from lowmere.errors import Denied, Unavailable, UserError
+from lowmere.operator.commands import IN_DOUBT, Commands, note_change
 
 T = TypeVar("T")
 
 UNCHANGED = ", and nothing was changed"
-IN_DOUBT = "the change may or may not have been made; see `lowmere changes`"
 LATER_FORMAT = "written in format "  # how a replica tells of a record that it is too old to read
 # How a replica refuses a route, a field or a role that it has never heard of.
 UNKNOWN_TO_IT = re.compile(r"404: Not Found|bad body: (Object contains unknown field|Invalid enum value)")
@@ -31,7 +33,9 @@ AGAIN_S = 0.25
 MOST_OVERTAKEN = 100  # times that a change is sent to one replica, while others keep coming first
 NOT_FINAL = HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST
 ANSWER_S = 40.0  # A replica that has lost power closes nothing.
-WHOLE_STORE_S = 600.0  # for a backup or a restore
+WHOLE_STORE_S = 600.0  # for the paths below, whose work grows with the whole co-op
+WHOLE_STORE_PATHS = "/api/v1/backup", "/api/v1/restore", "/api/v1/replicas/confirmation"
+AT_ONCE = 32  # requests of one login. The API cuts off its oldest connection beyond 64, even in mid-change.
 
 
 class NoQuorum(Unavailable):
@@ -40,6 +44,14 @@ class NoQuorum(Unavailable):
     def __init__(self, message: str, outage: Any) -> None:
         super().__init__(message)
         self.outage = outage
+
+
+class TooLarge(UserError):
+    """The change does not fit in one request or in one write to the store. Its parts may."""
+
+
+_REFUSALS: dict[int, type[UserError]] = {401: Denied, 403: Denied, 413: TooLarge}
+_turns: dict[str, threading.Semaphore] = {}  # by login
 
 
 class _Failure(msgspec.Struct):
@@ -105,14 +117,12 @@ def ask(
         tls = trusting(operator.trusted)
     except OSError as error:
         raise UserError(f"{config}: `trusted`: {error}") from None
-    for name, value in body.items() if isinstance(body, dict) else ():
-        if isinstance(value, float) and not math.isfinite(value):  # JSON would make it "left out".
-            raise UserError(f"`{name}`: found {value}; expected a finite number")
-    data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+    data = body if body is None or isinstance(body, bytes) else _as_json(body)
     revocations = RevocationCheck(config, operator, lambda url: _connect(url, tls))
+    turns = _turns.setdefault(operator.token, threading.Semaphore(AT_ONCE))
 
     def ask_one(url: str) -> tuple[int, bytes]:
-        with contextlib.closing(_connect(url, tls)) as connection:
+        with turns, contextlib.closing(_connect(url, tls)) as connection:
             if shun and _name_of(connection) == shun:
                 raise ConnectionError(f"that is {shun} itself")
             token = operator.token
@@ -127,7 +137,42 @@ def ask(
             return _change(connection, method, path, data, headers)
 
     answer = _first_answer([only] if only else operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
+    if _is_a_change(method, path):
+        note_change(is_confirmed=True)
     return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]
+
+
+def _is_a_change(method: str, path: str) -> bool:
+    return method != "GET" and ("dry_run", "true") not in parse_qsl(urlsplit(path).query)
+
+
+def _as_json(body: object) -> bytes:
+    for name, value in body.items() if isinstance(body, dict) else ():
+        if isinstance(value, float) and not math.isfinite(value):  # JSON would make it "left out".
+            raise UserError(f"`{name}`: found {value}; expected a finite number")
+    return msgspec.json.encode(body, enc_hook=_as_plain)
+
+
+def _as_plain(value: Any) -> object:
+    """The built-in form of one of numpy's or pandas's values."""
+    if isinstance(value, date):
+        return value.isoformat()
+    if not hasattr(value, "tolist") or type(plain := value.tolist()) is type(value):
+        raise UserError(f"found {value!r:.80}, a {type(value).__name__}; expected a number, a text or a time")
+    if isinstance(plain, float) and not math.isfinite(plain):
+        raise UserError(f"found {plain}; expected a finite number")
+    return plain
+
+
+def in_parts(items: Sequence[T], send: Callable[[Sequence[T]], object]) -> None:
+    """Sends the items in one change; or if that is too large, each half likewise."""
+    try:
+        send(items)
+    except TooLarge:
+        if len(items) == 1:
+            raise
+        in_parts(items[: len(items) // 2], send)
+        in_parts(items[len(items) // 2 :], send)
 
 
 def _first_answer(
@@ -153,7 +198,7 @@ def _first_answer(
             if UNKNOWN_TO_IT.match(_failure(answer).error):
                 too_new.append(_refusal(url, answer))
             elif status < 500 and status not in NOT_FINAL and not _is_outdated(answer):
-                raise (Denied if status in (401, 403) else UserError)(_refusal(url, answer))
+                raise _REFUSALS.get(status, UserError)(_refusal(url, answer))
             failures.append(f"{url}: {_failure(answer).error}")
             outage = outage or _failure(answer).outage
             is_held_up = status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.PRECONDITION_FAILED)
@@ -180,7 +225,7 @@ def _refusal(url: str, answer: bytes) -> str:
     return error + advice * bool(UNKNOWN_TO_IT.match(error))
 
 
-class Calls:
+class Calls(Commands):
     """A group of the client's calls."""
 
     def __init__(self, api: Connection) -> None:
@@ -262,20 +307,27 @@ def _exchange(
     """One request's status and answer. Raises Unavailable if a change may have been made."""
     try:
         connection.request(method, path, data, headers)
-        connection.sock.settimeout(
-            WHOLE_STORE_S if path.startswith(("/api/v1/backup", "/api/v1/restore")) else ANSWER_S
-        )
+        connection.sock.settimeout(WHOLE_STORE_S if path.startswith(WHOLE_STORE_PATHS) else ANSWER_S)
         response = connection.getresponse()
         if save_to and response.status == 200:
             _save(response, save_to)
         status, answer = response.status, response.read()
     except (OSError, http.client.HTTPException) as error:
-        if method == "GET":
+        if not _is_a_change(method, path):
             raise
-        raise Unavailable(f"{error}: {IN_DOUBT}") from None
-    if status >= 500 and method != "GET" and not (_failure(answer).is_unchanged or _is_outdated(answer)):
-        raise Unavailable(f"{_failure(answer).error}: {IN_DOUBT}")
+        raise _in_doubt(error) from None
+    if (
+        status >= 500
+        and _is_a_change(method, path)
+        and not (_failure(answer).is_unchanged or _is_outdated(answer))
+    ):
+        raise _in_doubt(_failure(answer).error)
     return status, answer
+
+
+def _in_doubt(reason: object) -> Unavailable:
+    note_change(is_confirmed=False)
+    return Unavailable(f"{reason}: {IN_DOUBT}")
 
 
 def _save(response: http.client.HTTPResponse, file: BinaryIO) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TypedDict, Unpack
 
 from lowmere.core.grid.plausibility import USUAL_BATTERY
+from lowmere.errors import UserError
 from lowmere.operator import invitations
 from lowmere.operator.connection import Calls, segment
 from lowmere.replica.answers.farms import ListedFarm
@@ -55,7 +56,7 @@ class Farms(Calls):
 
     def invite(self, site_id: str, *, days: float = 14, keys: Path | str | None = None) -> str:
         """A token for `lowmere farm join`, which voids the farm's earlier one."""
-        listed = self._api.get(f"farms?site_id={segment(site_id)}", list[ListedFarm])
+        listed = self._api.get(f"farms?site_id={_named(site_id)}", list[ListedFarm])
         (tokens,) = invitations.invite(self._api, self._keys(keys), days, listed, {})
         return tokens[site_id]
 
@@ -88,7 +89,13 @@ class Farms(Calls):
 
 
 def _path(site_id: str) -> str:
-    return f"farms/{segment(site_id)}"
+    return f"farms/{_named(site_id)}"
+
+
+def _named(site_id: str) -> str:
+    if not site_id:  # The API would take that for every farm.
+        raise UserError("`site_id` is empty; name one farm")
+    return segment(site_id)
 
 
 def _given(figures: Figures) -> dict[str, object]:

@@ -39,7 +39,8 @@ class Feeders(Calls):
 
         What is None stays as it is. An empty `parent` is the feeder, and an infinite `export_cap_kw` is none.
         """
-        body = {"branch_id": branch, "cap_kw": cap_kw, "site_ids": sites or None, "firm_cap_kw": firm_cap_kw}
+        body: dict[str, object] = {"branch_id": branch, "cap_kw": cap_kw, "firm_cap_kw": firm_cap_kw}
+        body["site_ids"] = sites if sites is not None and len(sites) else None
         body |= {"move": True} if move else {}
         body |= {} if parent is None else {"parent_id": parent}
         if export_cap_kw is not None:

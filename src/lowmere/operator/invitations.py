@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from lowmere.errors import Unavailable, UserError
-from lowmere.operator.connection import UNCHANGED, Connection, feeder_path
+from lowmere.operator.connection import Connection, feeder_path
 from lowmere.replica.answers.farms import ListedFarm
 from lowmere.runtime.files import write_atomically, writing
 from lowmere.runtime.tables.writing import as_text_cell
@@ -45,7 +45,7 @@ def invite_into_file(
         raise Unavailable(
             f"{len(unjoined) - len(left)} farm(s) were invited, so their earlier tokens are void, and "
             f"{out} was kept. Feeders that are left: {', '.join(sorted(set(left.values())))}. "
-            f"Run this again, into a new file. It stopped because: {str(error).replace(UNCHANGED, '')}"
+            f"Run this again, into a new file. It stopped because: {error}"
         ) from None
     return len(unjoined)
 

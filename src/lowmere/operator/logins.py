@@ -10,12 +10,14 @@ from lowmere.replica.answers.logins import NewToken, OperatorAccount
 class Logins(Calls):
     """Who may log in."""
 
-    def add(self, name: str, *, viewer: bool = False, feeders: Sequence[str] = ()) -> NewToken:
+    def add(self, name: str, *, viewer: bool = False, feeders: Sequence[str] | None = None) -> NewToken:
         """Makes a login. Its token is given this once. With `feeders`, it has only their caps and proofs."""
-        if viewer and feeders:
+        if feeders is not None and not len(feeders):
+            raise UserError("`feeders` is empty; name at least one, or leave it out for a full operator")
+        if viewer and feeders is not None:
             raise UserError("a login is a viewer's, or is for some feeders only; it can't be both")
         account: dict[str, object] = {"name": name, "role": "viewer" if viewer else "operator"}
-        account |= {"role": "network", "feeders": feeders} if feeders else {}
+        account |= {} if feeders is None else {"role": "network", "feeders": feeders}
         made: NewToken = self._api.ask("POST", "operators", account, NewToken)
         return made
 

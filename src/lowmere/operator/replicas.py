@@ -12,7 +12,8 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 import msgspec
 
 from lowmere.errors import Unavailable, UserError
-from lowmere.operator.connection import IN_DOUBT, UNCHANGED, Calls, Connection, NoQuorum, segment
+from lowmere.operator.commands import IN_DOUBT
+from lowmere.operator.connection import UNCHANGED, Calls, Connection, NoQuorum, segment
 
 if TYPE_CHECKING:
     from lowmere.core.protocol.messages import SignedReplicaList

@@ -1,7 +1,7 @@
 """Making a co-op match a folder of rosters, and writing that folder."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from datetime import date
 from pathlib import Path
@@ -12,9 +12,9 @@ from msgspec import Struct
 from lowmere.core.grid.holidays import digest_of
 from lowmere.core.grid.roster_diff import Difference, differences, holiday_differences, homes_of, summary
 from lowmere.core.grid.site import Feeder
-from lowmere.errors import Unavailable, UserError
-from lowmere.operator.connection import UNCHANGED, Connection, segment
-from lowmere.provision.exported_rows import note_rows, renew_note, undoing
+from lowmere.errors import UserError
+from lowmere.operator.connection import Connection, in_parts, segment
+from lowmere.provision.exported_rows import note_rows, note_waits, others_waits, renew_note, undoing
 from lowmere.provision.roster_folder import RosterFolder, write_folder
 from lowmere.replica.answers.rosters import (
     MOST_FARMS,
@@ -91,7 +91,11 @@ def apply(
     ]
     for warning in review.conclude(insist):
         connection.tell(f"Warning: {warning}")
-    groups = _groups(stored, after)
+    lowering = {name for name, each in stored.items() if each.is_lowering}
+    kept_waits = sorted(name for name in others_waits(folder, lowering) if before[name] == after.get(name))
+    groups = _groups(stored, after, lowering.difference(kept_waits))
+    for name in kept_waits:
+        connection.tell(f"Farms of feeder {name} keep to lower shares, which another folder waits for.")
     trial = _Sending(connection, f"rosters?insist={str(insist).lower()}&dry_run=true")
     trial.send(groups)
     plan = Applied(found, trial.notes, trial.waiting)
@@ -108,6 +112,7 @@ def apply(
         progress,
         sum(len(each.rosters) for each in groups),
     )
+    note_waits(folder, trial.waiting)
     if has_new_holidays := holidays != holidays_before:  # They go first, so that a refusal changes nothing.
         connection.ask("POST", f"holidays?replaces={digest_of(holidays_before)}", holidays)
     try:
@@ -118,13 +123,12 @@ def apply(
     except UserError as error:
         how_far = f"{sending.done:,} of {sending.total:,} feeder(s) were changed, each of them whole"
         how_far += ", and so were the holidays" * has_new_holidays
-        error.args = (f"{how_far}; run this again. It stopped because: {str(error).replace(UNCHANGED, '')}",)
-        if sending.done or has_new_holidays:  # Any other error would say that nothing was changed.
-            raise Unavailable(*error.args) from None
+        how_far += f", and {len(sending.waiting):,} more have farms on lower shares" * bool(sending.waiting)
+        error.args = (f"{how_far}; run this again. It stopped because: {error}",)
         raise
     unchanged = [each for name, each in before.items() if name in sending.waiting]
     changed = [each for name, each in after.items() if name not in sending.waiting]
-    renew_note(folder, unchanged + changed, listed.holidays or ())
+    renew_note(folder, unchanged + changed, listed.holidays or (), sending.waiting)
     return Applied(found, sending.notes, sending.waiting)
 
 
@@ -144,12 +148,14 @@ def read_stored(connection: Connection) -> dict[str, StoredRoster]:
         edition = page.edition
 
 
-def _groups(stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder]) -> list[_Group]:
-    """The feeders that must change, with those that exchange farms together."""
+def _groups(
+    stored: Mapping[str, StoredRoster], after: Mapping[str, Feeder], lowering: Set[str]
+) -> list[_Group]:
+    """The feeders that must change, or end their `lowering`, with those that exchange farms together."""
     together = {
         name: [name]
         for name in sorted(stored.keys() | after.keys())
-        if name not in stored or stored[name].is_lowering or stored[name].roster != after.get(name)
+        if name not in stored or name in lowering or stored[name].roster != after.get(name)
     }
     homes = homes_of(stored[name].roster for name in together if name in stored)
     for name in together:
@@ -203,17 +209,20 @@ class _Sending:
 
     def send(self, groups: Sequence[_Group]) -> list[_Group]:
         """Returns those that wait for farms to confirm lower shares."""
-        left, self.waiting = [], {}
         for batch in _batches(groups):
-            results = self.connection.ask(
-                "POST", self.path, NewRosters([each.rosters for each in batch]), into=list[GroupResult]
-            )
-            for group, result in zip(batch, results, strict=True):
-                self.notes += result.notes
+            in_parts(batch, self._send_together)
+        return [each for each in groups if each.rosters[0].feeder_id in self.waiting]
+
+    def _send_together(self, groups: Sequence[_Group]) -> None:
+        results = self.connection.ask(
+            "POST", self.path, NewRosters([each.rosters for each in groups]), into=list[GroupResult]
+        )
+        for group, result in zip(groups, results, strict=True):
+            self.notes += result.notes
+            for each in group.rosters:
                 if result.is_made:
-                    self.done += len(group.rosters)
+                    self.done += 1
+                    self.waiting.pop(each.feeder_id, None)
                 else:
-                    left.append(group)
-                    self.waiting |= {each.feeder_id: result.waits_for for each in group.rosters}
-            self.progress(self.done, self.total)
-        return left
+                    self.waiting[each.feeder_id] = result.waits_for
+        self.progress(self.done, self.total)

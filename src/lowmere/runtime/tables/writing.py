@@ -6,8 +6,11 @@ from pathlib import Path
 
 
 def as_text_cell(text: str) -> str:
-    """The text, behind an apostrophe if a spreadsheet would run it as a formula."""
-    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
+    """The text, behind an apostrophe if a spreadsheet would run it as a formula.
+
+    A formula that is behind apostrophes already gets one more, or it would be read back without its first.
+    """
+    return f"'{text}" if text.lstrip("'").lstrip().startswith(("=", "+", "-", "@")) else text
 
 
 def from_text_cell(cell: str) -> str:
