@@ -80,10 +80,8 @@ def test_a_change_is_not_confirmed_without_its_copy_and_no_other_file_is_overwri
         (tmp_path / "elsewhere").rename(tmp_path / "unmounted")
         done = coop.run("caps", "add", "feeder", 500)
         assert (done.returncode, "outside_copy" in done.stderr, caps_kw(coop)) == (3, True, [500])
-        for path, body in (
-            ("session", b""),
-            ("rosters?dry_run=true", b'{"groups": []}'),
-        ):  # These store nothing.
+        dry_run = "feeders/feeder/caps/load?dry_run=true", b'[{"cap_kw": 450}]'
+        for path, body in ("session", b""), dry_run:  # These store nothing.
             assert coop.request("POST", f"/api/v1/{path}", coop.token, body)[0] == 200
 
         (tmp_path / "unmounted/0").write_text("someone's notes")
