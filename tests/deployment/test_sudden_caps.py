@@ -70,7 +70,7 @@ async def test_a_cap_from_now_is_in_force_at_an_owner_whose_clock_lags(lag_s, st
     for _ in range(2):
         await add_cap(call, "feeder", NewTemporaryCap(500, start))
     assert cap_in_force_kw(int((NOW_S - lag_s) // 900), 900, await caps_of(call)) == 500
-    assert [cap.start for cap in await list_caps(call, "feeder")] == [time_at(int(NOW_S // 900))] * 2
+    assert [cap.start.timestamp() for cap in await list_caps(call, "feeder")] == [NOW_S] * 2
 
 
 async def test_a_restored_cap_sends_farms_to_their_shares_wherever_the_restore_is_killed(monkeypatch):

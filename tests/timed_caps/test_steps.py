@@ -38,6 +38,16 @@ def at(minutes):
     return datetime.fromtimestamp(900 * (NOW + 1) + 60 * minutes, UTC)
 
 
+@pytest.mark.parametrize("start", [None, at(10)])
+async def test_a_cap_from_now_is_confirmed_and_listed_from_when_it_was_set(start):
+    call, cap = await coop(), NewTemporaryCap(300, start, branch_id="mill")
+    call.clock.set(at(11).timestamp())
+    assert f"from {at(11):%Y-%m-%d %H:%M} UTC" in (await add_cap(call, "feeder", cap)).message
+    call.clock.set(at(13).timestamp())
+    assert [each.start for each in await list_caps(call, "feeder")] == [at(11)]
+    assert "already" in (await load_caps(call, "feeder", [cap])).message
+
+
 async def test_a_cap_is_widened_to_five_minutes_and_a_round_goes_by_the_lowest_in_each_quarter_hour():
     call, cap = await coop(), NewTemporaryCap(300, at(6), at(19), branch_id="mill")
     await add_cap(call, "feeder", cap)

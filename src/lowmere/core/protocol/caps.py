@@ -42,7 +42,7 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     Its other fields only narrow that, so whatever overlooks them is too strict, and never too loose.
     """
 
-    FORMAT: ClassVar[int] = 4
+    FORMAT: ClassVar[int] = 5
 
     start: int
     end: int
@@ -56,6 +56,7 @@ class TemporaryCap(Struct, frozen=True, omit_defaults=True):
     schedule: CapSchedule | None = None
     skipped_steps: int = 0  # of 5 minutes, in interval `start`, before it begins
     steps_kw: tuple[float | None, ...] = ()  # its figure in each step, if that changes; None for no cap
+    set_s: int = 0  # when it was set, if it starts `AT_ONCE`. It is only for show, and 0.7.0 kept none.
 
     @classmethod
     def between(cls, start_s: float, end_s: float, cap_kw: float, announced: int) -> "TemporaryCap":

@@ -39,6 +39,7 @@ from lowmere.store.audit_kind import AuditKind
 from lowmere.store.client import Get, Item, Put, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.recovery_marker import marker_in
+from lowmere.store.upgrade import is_upgraded
 
 routes = Routes(use_the_clock=True)
 MOST_IN_WORDS, MOST_PERIODS_IN_WORDS = 3, 24
@@ -165,6 +166,8 @@ async def _added(
     (feeder, stored), now_s = await roster_and_caps(call, feeder_id), call.clock.now_s()
     _refuse_too_many(sum(len(each.caps_kw) for each in asked))
     new = [new_caps.checked(each, feeder, now_s, timezone) for each in asked]
+    if await is_upgraded(call.client):  # 0.7.0 would drop that field, and so change the cap's id.
+        new = [replace(cap, set_s=int(now_s)) if cap.start == AT_ONCE else cap for cap in new]
     unable = {}
     if any(cap.schedule or not cap.is_checked_by_rounds for cap in new):
         unable = await read_unable(call.client, feeder, new[0].announced)
@@ -207,7 +210,7 @@ def _as_asked(cap: TemporaryCap, now_s: float) -> TemporaryCap:
     """The cap, without what depends on when it was set."""
     if cap.steps.start * CAP_STEP_S <= now_s:
         cap = replace(cap, start=AT_ONCE, skipped_steps=0)
-    return replace(cap, announced=0)
+    return replace(cap, announced=0, set_s=0)
 
 
 def _with_an_id_of_its_own(cap: TemporaryCap, others: Collection[TemporaryCap]) -> TemporaryCap:
@@ -314,7 +317,7 @@ def lately_ended(items: list[Item], now: int) -> list[TemporaryCap]:
 
 def _shown(cap: TemporaryCap) -> ListedCap:
     steps, target = cap.as_of(NO_END).steps, (cap.branch_id, cap.site_id, cap.direction)
-    start = datetime.fromtimestamp(steps.start * CAP_STEP_S, UTC)
+    start = datetime.fromtimestamp(cap.set_s or steps.start * CAP_STEP_S, UTC)
     end = datetime.fromtimestamp(steps.stop * CAP_STEP_S, UTC) if cap.end < NO_END else None
     return ListedCap(cap_id(cap), cap.cap_kw, start, end, cap.event_id, *target, cap.schedule, cap.steps_kw)
 

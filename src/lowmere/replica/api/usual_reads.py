@@ -14,7 +14,7 @@ def usual_reads(route: Route, feeder_id: str | None) -> list[Get]:
     """Those of the login; and for a change, those of the clock checks, the commit and the path's feeder."""
     if route.method == "GET" or route.role != "operator":
         return list(LOGIN_READS)
-    keys = [layout.FEEDERS, layout.TURN, layout.DELETED]
+    keys = [layout.FEEDERS, layout.TURN, layout.DELETED, layout.UPGRADED]
     if feeder_id:
         own = layout.FeederKeys(feeder_id)
         keys += [own.roster, own.caps, own.orders, own.tip]
