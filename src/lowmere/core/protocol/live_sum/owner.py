@@ -25,7 +25,7 @@ from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.presence import Presence
 from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, context_of
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
-from lowmere.core.protocol.live_sum.tick import EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
+from lowmere.core.protocol.live_sum.tick import BRANCH_WAIT_S, EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
 from lowmere.core.protocol.relay.messages import LastAsked, TickFromRelay, ToRelay
 from lowmere.core.secagg.live.shares import Seat
@@ -331,7 +331,8 @@ class OwnerLiveSum:
 
     def _lacks_a_section(self) -> bool:
         """Whether a branch would get no signal, though the farms that are still awaited would give it one."""
-        return self.deals.epochs[0].would_gain_a_section(self._clock.tick, self._wait.awaited)
+        awaited = self._wait.awaited
+        return bool(awaited) and self.deals.epochs[0].would_gain_a_section(self._clock.tick, awaited)
 
     def _send_timing(self, now_s: float, site_ids: list[str]) -> None:
         next_ms, epochs = int(1000 * (self._clock.next_s - now_s)), self.deals.epochs
@@ -343,7 +344,7 @@ class OwnerLiveSum:
         in_use = self.deals.epochs[:1]
         if not self.deals.epochs or self._clock.tick <= self._asked.last:
             self._wait.end()
-        elif self._wait.may_linger(now_s) and self._lacks_a_section():
+        elif now_s < self._clock.began_s + BRANCH_WAIT_S and self._lacks_a_section():
             self._wait.go_on(now_s)
         elif not self.may_ask():
             self._wait.due_s = now_s + RETRY_S

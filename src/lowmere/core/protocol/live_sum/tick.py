@@ -9,7 +9,7 @@ from lowmere.core.secagg.live.values import TICK_S
 REPORT_WAIT_S = 1.0  # A tick closes sooner if every farm has reported.
 # Once only this part is missing, it waits so long, unless one of them needed longer in the last tick.
 LAST_FEW, BRIEF_S = 0.02, 0.1
-LINGER_S = 3.0  # more, for a branch that lacks a few reports. By then their farms have repeated them.
+BRANCH_WAIT_S = 4.0  # for a branch that lacks a few reports. By then their farms have repeated them.
 EARLY_S = 0.25  # by which a report may beat our own timer
 
 
@@ -77,10 +77,6 @@ class ReportWait:
             is_sooner = self._brief_until_s < self.due_s and self.awaited.isdisjoint(self._were_slow)
             if is_sooner and can_sum_every_section():
                 self.due_s = self._brief_until_s
-
-    def may_linger(self, now_s: float) -> bool:
-        """Whether it is worth waiting longer for any farm."""
-        return bool(self.awaited) and now_s < self._until_s + LINGER_S
 
     def go_on(self, now_s: float) -> None:
         """Wait for more reports, since there are too few for a sum."""
