@@ -44,6 +44,8 @@ class CapRules:
     def __init__(self, feeder: Feeder, late_s: float) -> None:
         self.highest: dict[str, float] = {}  # of a quarter-hour's mean, as a part of each cap
         self.cases = Counter[tuple[str, str]]()  # by rule and cap
+        # The true draw whenever a meter was read. It may last under a second, and so be in no `Second`.
+        self.at_meters: list[tuple[float, float]] = []
         self.needs_solar = False  # as `status` last said
         self._feeder, self._step_s = feeder, int(STEP_S + 4 * late_s)
         self._clear_kw = CLEAR * feeder.cap_kw
@@ -161,6 +163,10 @@ class CapRules:
         farms_kw = np.array([each.farms_kw for each in lately])
         farms_kw *= 1 + self._feeder.losses * name.startswith("export")  # as the simulated meters read it
         lowest_kw, highest_kw = farms_kw.min(0).sum(), farms_kw.max(0).sum()
+        for at_s, kw in self.at_meters if name in ("import", "export") else ():
+            if at_s >= lately[0].at_s:
+                kw = kw if name == "import" else -kw
+                lowest_kw, highest_kw = min(lowest_kw, kw), max(highest_kw, kw)
         holds = cap["least_kw"] <= highest_kw and lowest_kw <= cap["most_kw"]
         if cap["verdict_on"] == "flow":
             holds &= (cap["verdict"] == "over") == (cap["least_kw"] > cap["cap_kw"])

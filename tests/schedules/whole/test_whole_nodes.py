@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.schedules.whole import plant, transcript
-from tests.schedules.whole.harsh import drawn_harsh
+from tests.schedules.whole.harsh import drawn_harsh, drawn_tree
 from tests.schedules.whole.planted import PLANTED
 from tests.schedules.whole.scenario import Fault, Scenario, drawn
 from tests.schedules.whole.truth import check_the_proof
@@ -35,6 +35,18 @@ def test_on_a_harsh_plant_caps_are_held_and_status_and_the_proof_are_true(seed):
     world = World(drawn_harsh(seed)).run(check_the_proof)
     assert not world.breach, f"python -m tests.schedules.whole --harsh --first {seed} --trace"
     assert all(world.checker.caps.cases["TRUE_STATUS", name] for name in world.checker.caps.highest)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("seed", "near"),
+    [(1, "export branch mill"), (7, "branch pole"), (9, ""), (16, "import")],  # 9 has only sites' limits.
+)
+def test_a_random_tree_keeps_timed_steps_through_wrong_clocks_a_faulty_meter_and_hangs(seed, near):
+    world = World(drawn_tree(seed)).run(check_the_proof)
+    assert not world.breach, f"python -m tests.schedules.whole --trees --first {seed} --trace"
+    is_tested = world.checker.caps.highest[near] > 0.75 if near else world.checker.site_limits.cases.total()
+    assert is_tested, "its caps were not approached"
 
 
 @pytest.mark.slow

@@ -307,6 +307,7 @@ class _FeederMeter:
 
     async def read(self) -> FeederSample:
         self._world.record(history.MeterRead(name := PROCESS.get().machine.name))
+        self._world.checker.caps.at_meters.append((self._world.loop.time(), self._world.draw_kw))
         gain = self._world.meter_gains.get(name, 1.0)
         return FeederSample(WallClock().uptime_s(), gain * self._world.draw_kw)
 
