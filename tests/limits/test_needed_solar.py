@@ -12,6 +12,7 @@ from lowmere.core.limits.state import load_state
 from lowmere.core.protocol.caps import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, START, steady_kw
 from tests.limits.trees import TreeCoop, with_tree
+from tests.open_bugs import still_open
 
 PUMP_KW = 90.0
 
@@ -87,3 +88,19 @@ def test_a_sites_cap_on_export_yields_to_the_solar_that_the_feeder_needed_last_w
     coop.run(hours=2)
     assert needed_kw(coop) >= load_kw - CAP_KW / 40 if is_needed else not needed_kw(coop)
     assert alarms(coop) == [AlarmKind.FEEDER_NEEDS_SOLAR] * is_needed
+
+
+@still_open("farms with panels count at their usual peaks, and only one at its declared peak")
+def test_a_branch_with_no_sum_keeps_the_solar_for_two_rare_peaks_at_farms_with_small_panels():
+    feeder = with_tree((Branch("pole", 100.0), 3), feeder=replace(FEEDER, export_cap_kw=100.0))
+    demand_kw, solar_kw = steady_kw(10.0), steady_kw(130.0)
+    demand_kw[1:3, 3 * DAY : 3 * DAY + 8], solar_kw[1:3] = PUMP_KW, 1.0
+    assert needed_kw(TreeCoop(feeder, demand_kw, solar_kw).run(hours=2)) >= 2 * (PUMP_KW - 1) + 10 - 100
+
+
+@still_open("its load is then unknown, and its declared peak would lift the cap on export all day")
+def test_an_inverter_that_falls_back_keeps_the_solar_that_its_sites_limit_on_import_needs():
+    coop = TreeCoop(replace(FEEDER, export_cap_kw=100.0), steady_kw(80.0), steady_kw(100.0))
+    coop.caps = [TemporaryCap(START, START + DAY, 20.0, 0, site_id="00")]
+    share = load_state(coop.run(hours=2).state).issued_export_shares["00"]
+    assert max(400 * share, needed_kw(coop)) >= 80 - 20
