@@ -50,7 +50,11 @@ class Rig:
         news = [CapsInForce(replace(FEEDER, metered=metered), outlook_at(int(NOW_S // 900), 1000.0, (), ()))]
         self.owner._flush(
             SimpleNamespace(
-                news=lambda: news, outbox=list, relay_outbox=list, config=SimpleNamespace(noise_kw=0.0)
+                news=lambda: news,
+                outbox=list,
+                relay_outbox=list,
+                yet_to_be_named=(),
+                config=SimpleNamespace(noise_kw=0.0),
             )
         )
         enrolments = {str(n): STANDINGS[each] for n, each in enumerate(standings) if each != "none"}

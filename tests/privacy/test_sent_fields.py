@@ -49,8 +49,9 @@ def test_every_field_that_is_sent_has_been_reviewed_once(reader):
     groups = (group.items() for group in REVIEWED[reader].values())
     listed = Counter(f"{kind}.{name}" for group in groups for kind, names in group for name in names.split())
     sent = fields_in(*SENT[reader])
-    assert not sent - listed.keys(), f"review what these show a {reader}, and list them in sent_fields.toml"
-    assert not listed.keys() - sent and max(listed.values()) == 1
+    new, gone = sorted(sent - listed.keys()), sorted(listed.keys() - sent)
+    assert not new, f"review what {new} show a {reader}, and list them in sent_fields.toml"
+    assert not gone and max(listed.values()) == 1
 
 
 def test_a_field_is_found_however_deep_it_is():
