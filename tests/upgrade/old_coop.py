@@ -7,6 +7,8 @@ from pathlib import Path
 
 from lowmere.provision.keys import CoopKeys
 
+SHORTEST_ID = 6
+
 DATA = Path(__file__).parent
 # One for each release, and each format between them.
 FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6", "format-7", "format-8"
@@ -29,4 +31,6 @@ def differences(old, new, path=""):
         return [each for key in old for each in differences(old[key], new.get(key), f"{path}.{key}")]
     if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         return [each for one, other in zip(old, new, strict=True) for each in differences(one, other, path)]
+    if path.endswith(".id") and isinstance(new, str) and len(old) == SHORTEST_ID:
+        new = new[:SHORTEST_ID]  # A cap's id has more digits now, and the earlier ones still name it.
     return [] if old == new else [f"{path}: {old!r} became {new!r}"]
