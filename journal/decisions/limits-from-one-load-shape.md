@@ -15,6 +15,15 @@ Date: 2027-01-10. Area: cap-check. Test: `tests/limits/test_load_shape.py`.
 
 **The rule** is in `core/limits/load_shape.py`. It acts on the load, before the limits are worked out, so caps keep their own quarter-hours. While the same farms are summed, every round replaces the shape, and the limits are exactly what they were. A shape is replaced by one with eight *more* farms, and not by any that differs by eight: ten farms that leave and nine that return would otherwise show the tenth. The sale and the live loop go by the true sum.
 
+**Measured.** The check that found it guessed 18 of the neighbour's 18 busy quarter-hours before (correlation 0.90), and 1 after (-0.05). Chance is 3.
+
+Each row is one `lowmere study` of 336 rounds, in which each farm misses 4% of the checks. "After" also has [the rule for few live batteries](../fixes/cap-check/a-total-of-one-live-farm.md). No run had a breach or a refusal. No farm was cut off for long, so the cost of a lower fallback allowance in an outage is not in these figures.
+
+| fleet | saving before | after |
+|---|---|---|
+| `--sites 12 --days 21 --seed 3` | 2,862 | 2,844 (-0.6%) |
+| `--sites 30 --days 21 --seed 4 --meter` | 10,974 | 10,964 (-0.1%) |
+
 **What still shows.**
 
 - Six figures a day for a farm that joins or leaves the sum: about its declared peak less its load in each four hours. Its absence must lower the limits, so some of this can't be avoided.

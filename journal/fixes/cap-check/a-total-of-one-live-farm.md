@@ -12,6 +12,6 @@ An even award in place of the sale was not built: it is split over idle batterie
 
 If the first checked farm's tariff had no prices, no saving was kept, and the others sent theirs in every round. Any farm's prices now do.
 
-**Cost.** Such a feeder shows no saving. Its room is shared by battery size, and not by value. COST2
+**Cost.** Such a feeder shows no saving. Its room is shared by battery size, and not by value. A study of nine metered farms with seven batteries, for 120 rounds, saved 763 before and 762 after, with no breach. Larger or tighter feeders in that state were not measured.
 
 **Still open.** With two meters the live sum is of charging, and so of those few batteries (`tests/privacy/test_open_bugs.py`). Dropping it would end the check of the meters' gain, which guards the cap. Farms that say that they are live and then miss the check leave the replicas a total of fewer, though nobody is shown it. A farm of 0.7.0 counts as live, and sends its own bids.
