@@ -30,7 +30,7 @@ NOT_SAVED = {
         Exporters: *
         FarmsSum: *
         FeederLoop: state responses constraints site_ids meters_branch _caps _merge_state _ranges _clock
-        FeederLoop: _may_signal
+        FeederLoop: _may_signal _timed_exports
         FeederMeters: enrolled
         ResponseTimes: *
     """,

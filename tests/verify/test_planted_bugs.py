@@ -220,8 +220,8 @@ BUGS = {
     ),
     "no save before acknowledging": Bug(
         "none",
-        "farm/round_client.py",
-        "self._writer.run(",
+        "farm/instructions.py",
+        "owed, self._owed, before =",
         "self._disk.save = lambda saved: None",
         {Invariant.SAVED_FIRST},
     ),
