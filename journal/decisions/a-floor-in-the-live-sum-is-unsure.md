@@ -65,6 +65,6 @@ Those were reasoned out. Only the chosen rule and the last row were run, once ea
 | Twelve farms step to 115%, on the real programs | batteries give 169 kW, and the draw is 97% |
 | 24 farms at 117% on two nights, in a study | every round has the alarm from when the batteries are empty until the load falls |
 | Two fleets of 24 beside a nearly idle site whose connection is 120% of the cap, for five days | no round of 240 has an alarm |
-| 30 measured homes, with all of this day's changes to the loop | 0.688 of the best saving before, and 0.686 after; with two meters 0.950 and 0.948. No breach or alarm |
+| 30 measured homes, with this day's changes to the loop, and a rounding of increments that was later undone | 0.688 of the best saving before, and 0.686 after; with two meters 0.950 and 0.948. No breach or alarm |
 
 **What stays.** New load beside an idle large farm pages up to a floor's worth too early. A large farm that starts within its floor, while the sum is as on an ordinary day, only stops charging.

@@ -4,6 +4,7 @@ import pytest
 
 from lowmere.core.live.regulator import Measurement, Regulator
 from tests.live_loop.feeder_model import FeederModel
+from tests.open_bugs import still_open
 
 
 def test_catching_up_on_a_quiet_start_leaves_the_margin_for_the_meters_error():
@@ -35,6 +36,7 @@ def test_after_a_sudden_load_the_draw_settles_clear_of_the_cap_at_any_minute_of_
     assert feeder.run(90)[30:].max() < 0.997
 
 
+@still_open("the increment is all the spare room, so every farm can read the draw from it")
 @pytest.mark.parametrize("draw_kw", [0.0, 300.0, 610.0, 720.0])
 def test_far_under_the_cap_the_increment_does_not_follow_the_draw(draw_kw):
     def increment_kw(kw):

@@ -1,4 +1,4 @@
-# The increment gave every farm the meters' reading
+# The increment gives every farm the meters' reading
 
 Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_regulator.py`.
 
@@ -6,6 +6,4 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_regulator.py`.
 
 **Cause.** The increment was all the spare room over the batteries' power.
 
-**Fix.** Room of over a tenth of the cap is rounded down to 10, 20, 30, 50 or 80% of it. That comes before unseen increments are taken off, or the remainder would give the draw at the next signal. Halving steps were tried first. Their smaller jumps proved the meters' gain less often, so it was tested more.
-
-**What stays.** A farm still sees the draw cross one of those levels, and follows it closely within a tenth of the cap, where the loop needs that.
+**Tried, and undone.** Room of over a tenth of the cap was rounded down to 10, 20, 30, 50 or 80% of it, before unseen increments were taken off. That hid the machine on the real programs. But one lying farm among 30 then got sound meters convicted within an hour on 4 seeds of 80, where it did on none before (`tests/live_loop/test_gain_check.py`). Leaving the first increment exact changed nothing, and the cause was not found. Halving steps failed more tests. A false alarm on sound meters was judged worse, so the bug stays open.

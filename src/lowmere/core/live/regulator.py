@@ -6,7 +6,7 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
     lift      = cap * (1 - MARGIN) - aim
     excess    = draw + reserve - aim + max(the same, integrated over the interval / time left, -lift)
     cut       = k * excess / room sold,     k = 1, or 2, 8, 32... as cuts in a row leave a clear excess
-    increment = (-excess, in coarse steps - increments that the reading can't show yet) / the batteries' kW
+    increment = (-excess - increments that the reading can't show yet) / the batteries' kW
     discharge = m * sure excess / the batteries' kW,     m = 1, 2, 4...; at most 0 until a whole cut shows
 
 Batteries may be unable to cover the load during a cut. So before a known one in the same interval, the draw
@@ -36,7 +36,6 @@ MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the ver
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
-TOLD_ROOMS = 0.1, 0.2, 0.3, 0.5, 0.8  # of the cap: more room than the first is rounded down to one of these
 _MOST_ESCALATIONS = 10
 
 
@@ -157,9 +156,7 @@ class Regulator(Struct, omit_defaults=True):
         cut_kw = (1 + is_clear) * self.cuts.answer_kw(now_s, excess_kw, is_clear, shown_s, 4.0)
         cut = _within(cut_kw / charging_kw, 0.0, 1.0)
         self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
-        has_room_for_all = -excess_kw - seen.unseen_kw >= battery_kw
-        room_kw = -excess_kw if has_room_for_all else _coarse_kw(-excess_kw, cap_kw)
-        increment = _within((room_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
+        increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
         return cut, increment, _within(discharge, -1.0, 0.0)
 
     def _lasting_kw(
@@ -207,13 +204,6 @@ class Regulator(Struct, omit_defaults=True):
             self.over_kw + max((self.ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
             self.surely_over_kw + max(self.surely_ahead / left_s, 0.0),
         )
-
-
-def _coarse_kw(room_kw: float, cap_kw: float) -> float:
-    """The room that a signal tells of. Far under the cap it is rounded down, or it would give the draw."""
-    if room_kw > cap_kw > 0:  # The feeder exports.
-        return room_kw // cap_kw * cap_kw
-    return max((part * cap_kw for part in TOLD_ROOMS if 0 < part * cap_kw <= room_kw), default=room_kw)
 
 
 def _within(value: float, least: float, most: float) -> float:
