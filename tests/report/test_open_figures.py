@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lowmere import research
 from lowmere.core.grid.billing import DemandCharge, DemandTariff, demand_cost
 from lowmere.core.grid.local_hours import WEEKDAYS
-from lowmere.core.grid.site import DAY, Branch
+from lowmere.core.grid.site import DAY, Battery, Branch
 from lowmere.lab.report.headlines import answers
 from lowmere.lab.report.page import page
 from lowmere.lab.report.run import read_run
@@ -69,3 +69,31 @@ def test_the_report_says_that_its_savings_include_demand_charges(tmp_path):
     fleet = branched()
     found = examined(dataclasses.replace(fleet, demand_prices=dict.fromkeys(fleet.site_ids, 12.0)), tmp_path)
     assert "demand charge" in page(found, "run").lower()
+
+
+@still_open("farms with no battery are counted among those that saved more or less")
+def test_no_more_farms_saved_more_or_less_than_have_a_battery(tmp_path):
+    (feeder,) = (fleet := sunny()).feeders
+    bare = (replace(site, battery=Battery(0.0, 0.0, 0.95, 0.0)) for site in feeder.sites[:16])
+    fleet = dataclasses.replace(fleet, feeders=(replace(feeder, sites=(*bare, *feeder.sites[16:])),))
+    fleet.import_price[:] = 100 * branched().import_price  # so that batteries charge, for large gains
+    fleet.export_price[:] = 1.0
+    said = r"(\d+) of the (\d+) farms with a battery saved more, and (\d+) less"
+    more, batteries, less = map(int, re.search(said, page(examined(fleet, tmp_path), "run")).groups())
+    assert more + less <= batteries
+
+
+@still_open("only the three fullest of the other caps get a figure")
+def test_the_report_gives_a_figure_for_every_cap(tmp_path):
+    (feeder,) = (fleet := branched()).feeders
+    names = "spur", "lane", "hill"
+    sites = [replace(site, branch_id=site.branch_id or names[n % 3]) for n, site in enumerate(feeder.sites)]
+    branches = *feeder.branches, *(Branch(name, 400.0) for name in names)
+    fleet = dataclasses.replace(fleet, feeders=(replace(feeder, sites=tuple(sites), branches=branches),))
+    text = page(examined(fleet, tmp_path), "run")
+    assert [each.branch_id for each in branches if f"branch {each.branch_id}" not in text] == []
+
+
+@still_open("the advice is the same for any run that has a reserve")
+def test_a_report_on_two_meters_does_not_advise_fitting_one(tmp_path):
+    assert "One meter at a feeder's head" not in page(examined(branched(metered=True), tmp_path), "run")
