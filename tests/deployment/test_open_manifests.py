@@ -16,7 +16,6 @@ def test_a_replicas_container_allows_the_call_that_limits_floods_of_etcds_ports(
     assert re.search(r"SYS_PTRACE|seccomp[=:]|localhostProfile", (ROOT / "deploy" / manifest).read_text())
 
 
-@still_open("a client-side apply merges a live Service's ports by number, whatever their protocols")
 def test_a_service_with_one_port_for_tcp_and_udp_is_applied_on_the_server():
     services = (ROOT / "deploy/kubernetes/replica/services.yaml").read_text().split("---")
     ports = [re.findall(r"port: (\d+)", service) for service in services]
