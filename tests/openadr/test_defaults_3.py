@@ -1,5 +1,7 @@
 """What OpenADR 3 leaves implied, hides or inherits is read as the standard means it, or raises an alarm."""
 
+from functools import partial
+
 import pytest
 from aiohttp import web
 
@@ -43,6 +45,8 @@ async def test_an_event_whose_targets_come_in_several_answers_limits_them_all():
         (described("KVA"), "KW", 700, [700], ""),
         (described("KWH", objectType="REPORT_PAYLOAD_DESCRIPTOR"), None, 700, [700], ""),
         (web.HTTPNotFound, None, 700, [700], ""),
+        (partial(web.Response, status=405), None, 700, [700], ""),
+        (web.HTTPNotImplemented, None, 700, [700], ""),
         (web.HTTPBadGateway, None, 700, [], "programme"),
         (web.HTTPBadGateway, "KW", 700, [700], ""),
     ],
@@ -53,6 +57,14 @@ async def test_a_programmes_units_are_the_defaults_of_its_events(programme, own_
         problems = await link.poll(event([kw], units=own_units, targets=["north"]))
         assert [cap.cap_kw for cap in await link.caps()] == kept
         assert words in problems[0] if words else not problems
+
+
+async def test_a_programme_that_gets_no_answer_holds_up_no_event_that_has_its_own_units():
+    async with linked() as link:
+        link.server.programme = None
+        unitless, own = event([700], units=None, targets=["north"]), event([600], targets=["north"], id="f")
+        (problem,) = await link.poll(unitless, own)
+        assert "programme" in problem and [cap.cap_kw for cap in await link.caps()] == [600]
 
 
 async def test_a_change_of_the_programmes_units_is_seen_though_its_event_is_the_same():

@@ -13,7 +13,7 @@ class Vtn3:
 
         It then shows only the targets that were named.
         """
-        self.programme = web.HTTPNotFound
+        self.programme = web.HTTPNotFound  # With None, a request for it loses its connection.
         self.events, self.requests, self.url = (
             {},
             [],
@@ -31,6 +31,9 @@ class Vtn3:
     async def _answer(self, request):
         self.requests.append((request.method, request.path, await request.read()))
         if request.path.startswith("/programs/"):
+            if self.programme is None:
+                request.transport.abort()
+                return web.Response()
             return web.json_response(self.programme) if isinstance(self.programme, dict) else self.programme()
         if (request.method, request.path) != ("GET", "/events"):
             raise web.HTTPNotFound

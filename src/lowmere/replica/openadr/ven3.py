@@ -36,6 +36,8 @@ QUERY_BYTES = 2000  # of targets in one request. Proxies refuse a request line o
 GRANT, LOGIN = "client_credentials", "`openadr.client_id` and its secret"
 ACTIVE = "active", "true"
 NO_DEFAULTS = b"{}"  # a programme that gives no units
+NO_ANSWER = "it did not answer in time"
+NOT_SERVED = HTTPStatus.NOT_FOUND, HTTPStatus.METHOD_NOT_ALLOWED, HTTPStatus.NOT_IMPLEMENTED
 REFUSALS = (
     HTTPStatus.BAD_REQUEST,
     HTTPStatus.FORBIDDEN,
@@ -51,7 +53,7 @@ class _Refused(ServerFailure):
 
 
 class _NotFound(ServerFailure):
-    """The server has no such object, or hides it from this client."""
+    """The server has no such object or route, or hides it from this client."""
 
 
 class _Head(msgspec.Struct):
@@ -106,9 +108,9 @@ class Ven3:
         targets = sorted({config.ven_name, *config.resources, *feeder_ids})
         try:
             found, doubt = await self._listed(targets, inner_ids)
-            programme = await self._programme() if any(each.lacks_units for each in found) else NO_DEFAULTS
         except (aiohttp.ClientError, OSError) as error:
-            raise ServerFailure(str(error) or "it did not answer in time") from None
+            raise ServerFailure(str(error) or NO_ANSWER) from None
+        programme = await self._programme() if any(each.lacks_units for each in found) else NO_DEFAULTS
         self._known, self._seen = self._seen, {}
         parts = defaultdict[str, dict[bytes, _Listed]](dict)
         for each in found:
@@ -146,8 +148,8 @@ class Ven3:
             return text if isinstance(msgspec.json.decode(text), dict) else NO_DEFAULTS
         except (_Refused, _NotFound):
             return NO_DEFAULTS
-        except (ServerFailure, msgspec.DecodeError) as failure:
-            return ServerFailure(str(failure))
+        except (ServerFailure, msgspec.DecodeError, aiohttp.ClientError, OSError) as failure:
+            return ServerFailure(str(failure) or NO_ANSWER)
 
     async def answer(self, listed: EventList, opts_in: Mapping[str, bool]) -> None:
         """OpenADR 3 has no answer to an event. No report is ever sent, even if an event asks for one."""
@@ -273,7 +275,7 @@ def _target_queries(targets: Iterable[str]) -> Iterator[Query]:
 
 def _accepted(response: aiohttp.ClientResponse, what: str) -> aiohttp.ClientResponse:
     if response.status != HTTPStatus.OK:
-        other = _NotFound if response.status == HTTPStatus.NOT_FOUND else ServerFailure
+        other = _NotFound if response.status in NOT_SERVED else ServerFailure
         raise (_Refused if response.status in REFUSALS else other)(
             f"it answered {what} with {response.status} {response.reason}"
         )
