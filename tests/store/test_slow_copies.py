@@ -102,6 +102,16 @@ async def test_a_replica_whose_share_is_lost_confirms_only_what_another_named_co
                 await OutsideCopy(ours, store, store.clock).before_confirming()
 
 
+async def test_a_copy_that_the_last_release_keeps_is_not_taken_for_a_named_one(tmp_path, store):
+    """Its note does not say whether it is only a spare."""
+    ours = with_copies(tmp_path, 3)[0]
+    (tmp_path / "a").unlink()
+    await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
+    store.put(layout.COPIES + "b", encode(CopyNote(time.time(), revision=2**40)))
+    with pytest.raises(Unavailable, match="Mount its storage"):
+        await OutsideCopy(ours, store, store.clock).before_confirming()
+
+
 @pytest.mark.real_time
 async def test_a_replica_whose_share_hangs_confirms_what_another_named_copy_holds(
     tmp_path, monkeypatch, store

@@ -10,4 +10,4 @@ Date: 2027-01-10. Area: store. Test: `tests/store/test_slow_copies.py`, `tests/d
 
 Refusing the change, so that the command goes to the next replica, was turned down. A program that can reach only this one could then not even store an emergency order, and a share that hangs is known to be failing only after 20 s.
 
-**Cost.** A change takes 2 s longer at a replica whose share hangs. A replica of 0.7.0 doesn't say that its copy is a default one, so during an upgrade that counts as named.
+**Cost.** A change takes 2 s longer at a replica whose share hangs. The copy of a replica of 0.7.0 [does not count](a-spare-that-counted-as-named.md).

@@ -133,8 +133,9 @@ class OutsideCopy:
     async def _note(self, note: CopyNote) -> None:
         self._noted = CopyNote(0.0)  # If this fails it is noted again, since an outcome may be waiting.
         name = self._config.member.name
-        spare = Put(layout.SPARES + name, b"") if is_spare(self._config) else Delete(layout.SPARES + name)
-        await self._notes.txn((), [Put(layout.COPIES + name, encode(note)), spare])
+        key = layout.LASTING_COPIES + name
+        kind = Delete(key) if is_spare(self._config) else Put(key, b"")
+        await self._notes.txn((), [Put(layout.COPIES + name, encode(note)), kind])
         self._noted = note
 
     async def _write_if_behind(self) -> None:

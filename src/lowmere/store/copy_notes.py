@@ -69,16 +69,16 @@ async def is_in_a_named_copy(client: Client, own_name: str) -> bool:
     """Whether another replica's named copy holds every change so far. It waits a few seconds for that."""
 
     def working(notes: dict[str, CopyNote]) -> list[CopyNote]:
-        return [note for name, note in notes.items() if name not in left_out and not note.failure]
+        return [note for name, note in notes.items() if name in others and not note.failure]
 
     def is_held(notes: dict[str, CopyNote]) -> bool:
         return any(each.revision >= revision for each in working(notes))
 
     with contextlib.suppress(StoreUnavailable, TimeoutError):
         async with asyncio.timeout(CHANGE_S):
-            notices, spares = await client.read(Get(layout.NOTICE), under(layout.SPARES))
+            notices, named = await client.read(Get(layout.NOTICE), under(layout.LASTING_COPIES))
             revision = revision_of(notices)
-            left_out = {own_name, *(each.key.removeprefix(layout.SPARES) for each in spares)}
+            others = {each.key.removeprefix(layout.LASTING_COPIES) for each in named} - {own_name}
             return is_held(await _until(client, lambda notes: is_held(notes) or not working(notes)))
     return False
 

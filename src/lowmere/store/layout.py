@@ -39,7 +39,7 @@ notes/pages/R         the address of each replica's page; likewise
 notes/logouts/LOGIN   empty; its revision is that of the last logout. If it is lost, so is an audit entry
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
-notes/spares/R        empty; that copy is only a spare, on the replica's own machine; likewise
+notes/lasting/R       empty; that copy is a named one, which outlives the replica's machine; likewise
 notes/held/KEY/R      that a replica has saved a segment whose keys are still in the store; likewise
 notes/lacking/R       how many segments a replica's disk lacks; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
@@ -97,7 +97,7 @@ OPENADR_LINKS = ROOT + "openadr/links/"
 NOTES = ROOT + "notes/"
 MOVED = NOTES + "moved"
 COPIES = NOTES + "copies/"
-SPARES = NOTES + "spares/"
+LASTING_COPIES = NOTES + "lasting/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
 HELD = NOTES + "held"  # then the segment's own key
 LACKING = NOTES + "lacking/"
