@@ -5,7 +5,8 @@ import time
 import msgspec
 import pytest
 
-from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.codec import decode, encode
+from lowmere.core.protocol.records import Accepted, Entry, Head, Opened
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.ownership.assignment import assign
 from lowmere.replica.ownership.heartbeat import (
@@ -19,7 +20,7 @@ from lowmere.replica.ownership.plan import Assign
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import under
-from lowmere.store.feeder_log import Fenced
+from lowmere.store.feeder_log import FeederLog, Fenced, stored_bytes
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.restore import plan
 from lowmere.store.upgrade import is_upgraded, mark_upgraded
@@ -107,6 +108,22 @@ async def test_a_new_coop_is_upgraded_and_restoring_an_earlier_backup_leaves_it_
     assert await is_upgraded(store)
     writes = plan({key: item.value for key, item in store.items.items()}, OldData("0.6.0").store)
     assert writes and layout.UPGRADED not in {each.key for each in writes}
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+async def test_a_rounds_log_and_head_take_their_new_formats_only_once_every_replica_can_read_them(upgraded):
+    keys, store, old = layout.FeederKeys("feeder"), Etcd(), OldData("format-8").store
+    entries = [decode(old[key], Entry) for key in old if keys.entry(0) <= key < keys.entry(layout.LAST)]
+    accepted = next(each for each in entries if isinstance(each, Accepted))
+    opened = next(each for each in entries if isinstance(each, Opened) and each.round == accepted.round)
+    head = decode(old[keys.head], Head)
+    log = FeederLog(store, "feeder", store.put(keys.owner, b""))
+    log.is_upgraded = upgraded
+    for entry in opened, accepted:
+        await log.append(entry, SETTINGS)
+    assert (await log.load())[1] == [opened, accepted]
+    written = store.items[keys.entry(opened.round, 1)].value, stored_bytes(head, upgraded)
+    assert [each[0] for each in written] == ([Accepted.FORMAT, Head.FORMAT] if upgraded else [5, 5])
 
 
 async def test_a_worker_from_before_the_last_release_is_given_no_feeder_and_is_named():
