@@ -141,11 +141,11 @@ class Feeder:
         self.owner = OwnerLiveSum(OwnerStart("f", 0, 0), self.now_s)
         self.owner.outbox = list  # It stands for no owner, so it says nothing.
 
-    def new_owner(self, clock_ahead_s: float = 0.0, replays: bool = True, relays=RELAYS) -> None:
+    def new_owner(self, clock_ahead_s: float = 0.0, replays: bool = True, relays=RELAYS, majority=2) -> None:
         """Replace the owner, with one that has links to these relays. No farm has a session with it yet."""
         self.fence += 1
         start = OwnerStart(
-            "f", self.fence, int((self.now_s + clock_ahead_s) // TICK_S), 2, self.cluster, self.record
+            "f", self.fence, int((self.now_s + clock_ahead_s) // TICK_S), majority, self.cluster, self.record
         )
         self.owner = OwnerLiveSum(start, self.now_s)
         self.owner.may_ask = lambda: self.has_lease

@@ -196,7 +196,7 @@ def test_a_new_owner_does_not_ask_about_a_tick_whose_entry_the_last_one_sent(rel
         last = feeder.record.epochs[-1].terms.first_tick + EPOCH_TICKS - 1
         for farm in feeder.farms:
             feeder.connect(farm)
-        assert len(readings := feeder.run(4.4)) >= 2 and readings[0].tick > last
+        assert [each.tick for each in feeder.run(2.4)][:2] == [last + 2, last + 3]
     assert_one_entry_a_tick(feeder)
 
 
@@ -424,3 +424,24 @@ def test_a_relay_that_restarts_between_two_owners_questions_reserves_the_tick_fo
     new, is_olds = linked_to("bc"), reserves(old, 8)
     relays["b"] = AskedTick()
     assert not (is_olds and new.is_known and reserves(new, 8))
+
+
+@pytest.mark.parametrize(
+    "has_relay_restarted",
+    [False, pytest.param(True, marks=still_open("a lone replica's restart needs a new deal"))],
+)
+def test_a_lone_replicas_new_owner_needs_no_deal(has_relay_restarted):
+    feeder, (relay, *_) = Feeder(24, 0), RELAYS
+    feeder.new_owner(relays=[relay], majority=1)
+    feeder.datagram_delays_s = lambda farm, message: [0.0]
+    for farm in feeder.farms:
+        farm.relay = relay
+        feeder.connect(farm)
+    feeder.run(3.5)
+    feeder.log = []
+    if has_relay_restarted:
+        feeder.asked[relay] = AskedTick()
+    take_over(feeder, 7, replays=False, relays=[relay], majority=1)
+    for farm in feeder.farms:
+        feeder.connect(farm)
+    assert feeder.run(2) and not logged(feeder, PadStock)
