@@ -16,14 +16,17 @@ from lowmere.core.control.grant import HeardSignal
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.limits.scales import CLOSED
 from lowmere.core.protocol.messages import FallBack, NewRoundInputs
+from lowmere.core.protocol.outcome import Outcome, sign
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S
 from tests.devices.sunspec import HybridFarm
 from tests.drivers.faulty_devices import Curtailed, Gateway, SunSpec
 from tests.drivers.test_faults import DEVICES, listed_for
-from tests.farm.rig import NOW, SITE, Rig
+from tests.farm.rig import KEY, NOW, SITE, Rig, flat
 from tests.farm.test_signal import award
 from tests.open_bugs import still_open
 
@@ -39,6 +42,8 @@ INVERTERS = {
     "mqtt with no timer": partial(Gateway, '{"power": $power}'),
 }
 LATER_LIMIT_KW = 10.0
+NO_FIRM_CAP = still_open("its switch has no timer, and an unattended charge could pass an unannounced cut")
+SHARE_OF_NOTHING = still_open("its fallback is a share of 0 under any cap that no round has dealt out")
 
 
 async def booted(kind, site, folder, patch):
@@ -49,11 +54,11 @@ async def booted(kind, site, folder, patch):
     return device
 
 
-async def run(device, seconds, has_grants=False):
+async def run(device, seconds, has_grants=False, **signal):
     rig = device.rig
     for _ in range(round(seconds / SAMPLE_S)):
         if has_grants:
-            rig.program.loop.battery.signal.held = HeardSignal(rig.time_s, increment=1.0)
+            rig.program.loop.battery.signal.held = HeardSignal(rig.time_s, increment=1.0, **signal)
         await rig.program.loop.turn()
         rig.time_s += SAMPLE_S
 
@@ -184,3 +189,39 @@ async def discharging_hybrid(is_held_to_share, folder, patch):
         device.rig.program.round_client.hear(FallBack(1))
     await run(device, 60)
     return device
+
+
+@pytest.mark.parametrize(
+    "name", ["mqtt", *(pytest.param(each, marks=NO_FIRM_CAP) for each in HAVE_GRID_SWITCHES)]
+)
+async def test_a_battery_charges_by_its_award_on_a_feeder_with_no_firm_cap(name, tmp_path, monkeypatch):
+    device = await awarded_with_no_firm_cap(name, tmp_path, monkeypatch)
+    assert device.battery_kw > 5
+
+
+async def test_a_battery_that_is_held_for_want_of_a_firm_cap_says_so(tmp_path, monkeypatch):
+    device = await awarded_with_no_firm_cap("huawei-luna", tmp_path, monkeypatch)
+    assert "`firm_cap_kw`" in device.rig.program.loop.remark
+
+
+async def awarded_with_no_firm_cap(name, folder, patch):
+    """Any cut may then come unannounced, so rounds issue a fallback allowance of 0."""
+    device = await booted(BATTERIES[name], listed_for(name), folder, patch)
+    device.percent = 50
+    await run(device, 6)
+    device.rig.open(1)
+    limit = SafetyLimits(NOW, 1000.0, 0.0, flat(1), flat(0), headroom=flat(1))
+    outcome = Outcome("feeder", 1, NOW * 900, 3600, 1, replace(STARTING_POLICY, allowance=flat(0)), limit)
+    device.rig.program.round_client.hear(sign(outcome, KEY))
+    await run(device, 30, has_grants=True, releases_awards=True)
+    return device
+
+
+@pytest.mark.parametrize("name", ["704", pytest.param("123", marks=SHARE_OF_NOTHING)])
+async def test_a_later_cap_that_no_farm_could_reach_takes_no_solar(name, tmp_path, monkeypatch):
+    device = await booted(INVERTERS[name], SITE, tmp_path, monkeypatch)
+    device.percent, device.load_kw, device.rig.export_share = 100, 5.0, 1.0  # of a cap of 900 kW
+    device.rig.publish()
+    revise(device.rig, export_caps=((NOW + 200, NOW + 204, 800.0),))
+    await run(device, 30)
+    assert device.solar_kw == pytest.approx(device.sun_kw, abs=1)

@@ -132,8 +132,8 @@ def check(
     from lowmere.farm.going_live import (
         FastClock,
         Installation,
-        has_export_cap,
         has_free_scales,
+        holds_export_cap,
         is_room_kept,
         least_load_kw,
         leave_shadow_mode,
@@ -174,11 +174,8 @@ def check(
             withdraw_pass(config)
         shown, ask = Displays(percent, grid_kw, solar_kw), typer.confirm if sys.stdin.isatty() else None
         known = *shown, least_load_kw(data_dir, clock.now_s()), ask, is_room_kept(data_dir, clock.now_s())
-        found = uvloop.run(
-            check_installation(
-                driver, site, clock, typer.echo, kw, read_only, *known, has_export_cap(data_dir)
-            )
-        )
+        capped = holds_export_cap(data_dir, site.site_id, clock.now_s())
+        found = uvloop.run(check_installation(driver, site, clock, typer.echo, kw, read_only, *known, capped))
         if read_only:
             return
         question = "Did the displays agree: the same percentage, grid and solar, and charging when told to?"

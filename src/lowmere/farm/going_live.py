@@ -113,12 +113,14 @@ def is_room_kept(data_dir: Path, now_s: float) -> bool:
     return False
 
 
-def has_export_cap(data_dir: Path) -> bool:
-    """Whether the farm has heard of any limit on its export, now or ahead."""
+def holds_export_cap(data_dir: Path, site_id: str, now_s: float) -> bool:
+    """Whether rounds may count on the farm to hold a limit on its export, now or ahead.
+
+    They count one in shadow mode at its connection, and its controller would never lift a limit on solar.
+    """
     saved = StateFile(data_dir).load()
-    return any(
-        heard.export_limit_at(0, math.inf) < math.inf
-        or any(each.direction == "export" for each in heard.site_limits or ())
+    return not is_room_kept(data_dir, now_s) and any(
+        heard.export_limit_at(0, math.inf) < math.inf or any(heard.site_spans(site_id, "export"))
         for heard in filter(None, (saved.outlook, saved.revised))
     )
 

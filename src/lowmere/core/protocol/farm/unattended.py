@@ -26,6 +26,8 @@ def why_no_grid_charging(site: Site, most_draw_kw: float, active: ActiveLimits, 
         return f"its own limit of {own_kw:g} kW"
     # The cap check counts every such battery at its full power, and issues an allowance only on top of that.
     limit = active.current_limit
+    if limit and not limit.firm_cap_kw:
+        return "a cut in the cap, since the co-op lists no `firm_cap_kw` for its feeder or branch"
     if not (limit and limit.fallback_life >= FALLBACK_LIFE and (unpack(limit.fallback_allowance) > 0).all()):
         return "the cap of its feeder or branch"
     return ""
