@@ -28,6 +28,6 @@ Each row is one `lowmere study` of 336 rounds, in which each farm misses 4% of t
 
 - Six figures a day for a farm that joins or leaves the sum: about its declared peak less its load in each four hours. Its absence must lower the limits, so some of this can't be avoided.
 - After a week without that farm the shape is replaced. The two shapes share no day, but a farm that stands out from the others' changes between weeks shows.
-- `cleared`, for 90 minutes at a time and mixed with every farm's bids; one bit a slot in `unchecked`; and `needed_export_shares`, where the import cap needs solar.
+- `cleared`, for 90 minutes at a time and mixed with every farm's bids; one bit a slot in `unchecked`, and one for each four hours in `required_discharge`; and `needed_export_shares`, where the import cap needs solar.
 - `left_out` still has the missing farms' CRCs. A farm of 0.7.0 that is not listed there takes its award, and only the signature protects the list.
 - Replicas and viewers get each round's true sum, as before.

@@ -112,3 +112,14 @@ def test_only_a_sum_of_the_same_farms_or_eight_more_or_other_days_replaces_the_s
     coop = Coop(SMALL, days_kw()).run(away=at_first)
     coop.now += days * DAY
     assert (load_state(coop.run(away=later).state).load_shapes[""].taken == coop.now) == is_replaced
+
+
+@pytest.mark.parametrize(("peak_kw", "is_over"), [(200.0, False), (220.0, True)])
+def test_a_farm_that_joins_brings_no_discharge_to_hours_that_are_under_the_cap(peak_kw, is_over):
+    """Its busy time is not the others', so the raised shape is over the cap whether or not the load is."""
+    demand_kw = np.full((20, WEEK + 9 * DAY), 20.0)
+    slots = np.arange(demand_kw.shape[1]) % DAY
+    demand_kw[:, slots == 8] = peak_kw
+    demand_kw[ONE] = 390.0 * (slots == 2)
+    limit = Coop(SMALL, demand_kw).run(away=[ONE]).run(hours=2).limit
+    assert np.flatnonzero(unpack(limit.required_discharge)).tolist() == [8] * is_over

@@ -324,6 +324,7 @@ def _settled(
     load_kw = summed.load_kw - totals * NOISE_MEAN * noise_kw
     read_kw = load_kw if unsummed.has_readings else None
     last_sum = standing_sum(last_sum, outlook, read_kw, unsummed, len(inside))
+    overload_kw = shaping.overload_kw(unpack(last_sum.load_kw), cap_kw)
     limit = CapLimits(
         issued=now,
         nominal_cap_kw=float(outlook.nominal_cap_kw),
@@ -336,7 +337,7 @@ def _settled(
         cleared=pack(sale.step) if sale else b"",
         ceiling_kw=farms.guard_kw if feeder.guard == "declared" and not feeder.has_two_meters else None,
         usual_price=with_price(usual_price, sale.step, now) if sale else usual_price,
-        required_discharge=pack(required_discharge(shaping.most_load_kw(unpack(last_sum.load_kw)), cap_kw)),
+        required_discharge=pack(required_discharge(overload_kw, cap_kw)),
         unchecked=pack_slots(cap_kw < unpack(last_sum.checked_cap_kw) * (1 - ROUNDING)),
     )
     result = _result(terms, sale.terms if sale else award_terms, cap_kw)

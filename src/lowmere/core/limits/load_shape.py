@@ -70,9 +70,13 @@ class Shaping(NamedTuple):
         moved_kw: Floats = shape_kw + np.reshape(load_kw - shape_kw, (-1, PART)).mean(1).repeat(PART)
         return moved_kw
 
-    def most_load_kw(self, load_kw: Floats) -> Floats:
-        """A bound on a mean load."""
-        return _raised(unpack(self.kept.load_kw), load_kw) if self.kept else load_kw
+    def overload_kw(self, load_kw: Floats, cap_kw: Floats) -> Floats:
+        """A bound on a mean load in each part where that passes the cap, and 0 in the others.
+
+        The bound alone can be over a cap that the load never reaches, and farms would discharge in vain.
+        """
+        most_kw = _raised(unpack(self.kept.load_kw), load_kw) if self.kept else load_kw
+        return np.where(np.reshape(load_kw > cap_kw, (-1, PART)).any(1).repeat(PART), most_kw, 0.0)
 
     def most_demand_kw(self, worst_kw: Floats) -> Floats:
         """A bound on the worst day's demand."""
