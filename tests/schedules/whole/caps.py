@@ -66,20 +66,15 @@ class CapRules:
         farms: Mapping[str, events.Flow],
         caps_kw: Mapping[str, float],
         signalled: Set[str],
-        stopped: Set[str] = frozenset(),
     ) -> None:
-        """`signalled` has the farms that hold a fresh signal, and `stopped` those that don't run."""
+        """`signalled` has the farms that hold a fresh signal."""
         is_steered = signalled >= farms.keys() and all(each.is_sound for each in farms.values())
         for name, cap_kw in caps_kw.items():
             sites = plant.sites_under(self._feeder, name)
             is_export = name.startswith("export")
             is_summed = name.partition("branch ")[2] in ("", *self._feeder.tree.summed)
             flows = [farms[site.site_id] for site in sites]
-            if is_export:  # L4: nothing can lower a stopped farm's limit, or solar that an import cap needs.
-                flows = [
-                    f._replace(dark_kw=f.load_kw) if self.needs_solar or site.site_id in stopped else f
-                    for site, f in zip(sites, flows, strict=True)
-                ]
+            if is_export:
                 kw = -np.array([(f.load_kw + f.battery_kw, min(f.dark_kw, 0.0), f.dark_kw) for f in flows])
             else:
                 kw = np.array([(f.load_kw + f.battery_kw, f.idle_kw, f.best_kw) for f in flows])

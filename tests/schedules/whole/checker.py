@@ -56,6 +56,7 @@ class WholeChecker(LiveChecker):
         self._usual_caps_kw |= {f"export branch {b.branch_id}": b.export_cap_kw for b in feeder.branches}
         self._other_caps = defaultdict[str, list[tuple[float, float]]](list)  # as `_caps`, by name
         self._steps: list[tuple[float, Step]] = []  # each with the time from which it must hold
+        self._heard_by_s: dict[Step, float] = {}  # by every farm that runs
         for step in (each.detail for each in scenario.faults if each.kind == "step"):
             if step.name.startswith("export branch") and self._usual_caps_kw[step.name] is None:
                 sites = plant.sites_under(feeder, step.name)
@@ -184,6 +185,7 @@ class WholeChecker(LiveChecker):
             self._caps.append((self.now_s, value))
         elif change == "step":
             self._steps.append((max(value.start_s, self.now_s + CUT_S), value))
+            self._heard_by_s[value] = self.now_s + CUT_S
         elif change in self._usual_caps_kw:
             self._other_caps[change].append((self.now_s, value))
         elif " limit " in change:
@@ -313,16 +315,31 @@ class WholeChecker(LiveChecker):
                 example = "{} charges {:.1f} kW of {:.1f} with no fresh grant"
                 figures = site_id, flow.commanded_kw, most_kw
                 self._expect(Invariant.ALLOWANCE, flow.commanded_kw <= most_kw, example, *figures)
-        stopped = {each for each in farms if self._commanded_s[each] < self.now_s - SAMPLE_S}
-        on_sites = (step for step in self._steps_in_force() if " limit " in step.name)
-        self.site_limits.stepped(
-            self.now_s, {(*s.name.split(" limit "), s.cap_kw) for s in on_sites}, stopped
-        )
-        self.site_limits.flowed(self.now_s, farms, self.caps.needs_solar)
+        farms = {site_id: self._with_uncut_solar(site_id, flow) for site_id, flow in farms.items()}
+        on_sites = ((s, *s.name.split(" limit ")) for s in self._steps_in_force() if " limit " in s.name)
+        heard = {(way, at, step.cap_kw) for step, way, at in on_sites if not self._has_missed(at, step)}
+        self.site_limits.stepped(self.now_s, heard)
+        self.site_limits.flowed(self.now_s, farms)
         signalled = {each for each in farms if self._sampled_s[each] > self.now_s - SAMPLE_S}
-        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled, stopped)
+        self.caps.flowed(self.now_s, farms, dict(self._caps_in_force()), signalled)
         for name, kw, most_kw in self.caps.interval_ended() if second == INTERVAL_S - 1 else ():
             self._expect(Invariant.NO_BREACH, kw <= most_kw, "{}: {:.0f} kW of {:.0f}", name, kw, most_kw)
+
+    def _with_uncut_solar(self, site_id: str, flow: events.Flow) -> events.Flow:
+        """The flow, with the solar that no cap on export can take (L4) counted in `dark_kw`.
+
+        That is all of it at a farm that missed such a cap, and what an import cap needs while an alarm is up.
+        """
+        if any(s.name.startswith("export") and self._has_missed(site_id, s) for s in self._steps_in_force()):
+            return flow._replace(dark_kw=flow.load_kw)
+        disk, now = self._farms[site_id].disk, (plant.START_S + self.now_s) / INTERVAL_S
+        heard = filter(None, (disk.outlook, disk.revised)) if self.caps.needs_solar else ()
+        needed_kw = max((each.needed_solar_kw(site_id, now, now + 1) for each in heard), default=0.0)
+        return flow._replace(dark_kw=max(flow.dark_kw - needed_kw, flow.load_kw))
+
+    def _has_missed(self, site_id: str, step: Step) -> bool:
+        """Whether a farm's program stopped before it had to have heard of a step, and has not run since."""
+        return self._commanded_s[site_id] < min(self._heard_by_s[step], self.now_s - SAMPLE_S)
 
     def _caps_in_force(self) -> Iterator[tuple[str, float]]:
         for name, usual_kw in self._usual_caps_kw.items():

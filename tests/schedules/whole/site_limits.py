@@ -33,9 +33,8 @@ class SiteLimitRules:
             if limit[1] == site_id and at_s < known_s:
                 self._kept_s.setdefault(limit, now_s)
 
-    def stepped(self, now_s: float, limits: Set[Limit], stopped: Set[str]) -> None:
-        """These timed limits are in force. A farm whose program has stopped may not have heard of its own."""
-        limits = {each for each in limits if each[1] not in stopped}
+    def stepped(self, now_s: float, limits: Set[Limit]) -> None:
+        """These timed limits are in force, and their farms must have heard them."""
         for limit in self._timed - limits:
             del self._kept_s[limit]
         self._kept_s |= dict.fromkeys(limits - self._timed, now_s)
@@ -48,11 +47,8 @@ class SiteLimitRules:
         }
         self._kept_s = {each: at_s for each, at_s in self._kept_s.items() if each[1] not in site_ids}
 
-    def flowed(self, now_s: float, farms: Mapping[str, Flow], needs_solar: bool) -> None:
-        """Neither charging nor curtailment passes a limit on import, and no sun passes one on export.
-
-        That is unless it can't be cut, or an alarm says that an import cap `needs_solar`.
-        """
+    def flowed(self, now_s: float, farms: Mapping[str, Flow]) -> None:
+        """No charging or curtailment passes a limit on import, and no sun that can be cut one on export."""
         for limit, kept_s in self._kept_s.items():
             direction, site_id, cap_kw = limit
             flow = farms[site_id]
@@ -60,7 +56,7 @@ class SiteLimitRules:
             if direction == "import":
                 over_kw = draw_kw - max(cap_kw, flow.idle_kw)
             else:
-                over_kw = 0.0 if needs_solar else -draw_kw - max(cap_kw, -flow.dark_kw)
+                over_kw = -draw_kw - max(cap_kw, -flow.dark_kw)
             self.cases[direction] += 1
             if over_kw <= SLACK_KW or not flow.is_sound:
                 self._kept_s[limit] = now_s
