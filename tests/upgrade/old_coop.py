@@ -11,7 +11,18 @@ SHORTEST_ID = 6
 
 DATA = Path(__file__).parent
 # One for each release, and each format between them.
-FOLDERS = "0.4.1", "format-2", "format-3", "0.5.0", "0.6.0", "format-5", "format-6", "format-7", "format-8"
+FOLDERS = (
+    "0.4.1",
+    "format-2",
+    "format-3",
+    "0.5.0",
+    "0.6.0",
+    "format-5",
+    "format-6",
+    "format-7",
+    "format-8",
+    "format-9",
+)
 _create = CoopKeys.create
 
 
