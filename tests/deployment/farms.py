@@ -69,10 +69,11 @@ def in_a_thread(farms: list[RoundClient], has_ticks: bool = False) -> Iterator[l
         thread.join()
 
 
-def running_farms(coop: Coop, sites=FEEDER.sites, reports=None, draw_kw=None):
+def running_farms(coop: Coop, sites=FEEDER.sites, reports=None, draw_kw=None, has_ticks=False):
     """A context in which the sites' farms run. One that has run before starts again from its disk.
 
-    With `draw_kw`, each gives the live sum what that function returns. Otherwise none has a reading.
+    With `draw_kw`, each gives the live sum what that function returns. Otherwise none has a reading,
+    and they take signals only with `has_ticks`.
     """
     farms = []
     for site in sites:
@@ -83,4 +84,4 @@ def running_farms(coop: Coop, sites=FEEDER.sites, reports=None, draw_kw=None):
             farms[-1].machine.live.read_kw = lambda _: (draw_kw(), 0.0)
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])
-    return in_a_thread(farms, has_ticks=bool(draw_kw))
+    return in_a_thread(farms, has_ticks=has_ticks or bool(draw_kw))

@@ -250,7 +250,7 @@ def test_the_page_says_who_was_named_and_why(page, tmp_path):
 
 
 def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
-    with running_coop(tmp_path) as coop, running_farms(coop):
+    with running_coop(tmp_path) as coop, running_farms(coop, has_ticks=True):
         log_in(page, coop, coop.token)
         live, verdict = page.locator("#live"), page.locator("#safety .verdict")
         expect(page.locator("#safety")).to_contain_text("was published")

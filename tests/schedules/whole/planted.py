@@ -57,7 +57,7 @@ def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_su
 
 def _doubt_floors_twice(sums, reading, *rest, measure=FarmsSum.measure):
     seen = measure(sums, reading, *rest)
-    return seen._replace(unsure_kw=seen.unsure_kw + float(sums.bounds.lifted_kw.sum()))
+    return seen._replace(unsure_kw=seen.unsure_kw + 2 * float(sums.bounds.lifted_kw.sum()))
 
 
 def _lease_only_by_two_meters(loop, *rest, decisions=FeederLoop.decisions):
