@@ -5,6 +5,7 @@ import pytest
 
 from lowmere.core.live.constraint_log import overload_alarm
 from tests.live_loop.feeder_model import CAP_KW, FIRST, FeederModel
+from tests.open_bugs import still_open
 
 
 def beside_a_large_farm(others_kw, large_farms_kw, has_hourly_sum=True):
@@ -85,3 +86,26 @@ def test_an_overload_whose_sum_is_as_on_an_ordinary_day_stops_charging_and_is_ne
     (status,) = feeder.status.constraints
     assert status.verdict == feeder.live.intervals[FIRST + 1].verdict == "may_be_over"
     assert max(feeder.charged_kw[900:]) <= 0 and "a large farm may draw less" in status.doubt
+
+
+@pytest.mark.parametrize("large_farms_kw", [0.0, 100.0, 200.0, 300.0, 370.0])
+@pytest.mark.parametrize("load", [1.04, 1.14])
+def test_a_new_overload_stops_charging_and_is_never_under_whatever_the_large_farm_draws(load, large_farms_kw):
+    feeder = beside_a_large_farm(475.0, 25.0)
+    under(feeder, load * CAP_KW - large_farms_kw, large_farms_kw)
+    feeder.is_stalled[:] = True
+    assert alarms(feeder, 90)[-1] and feeder.status.constraints[0].verdict == "may_be_over"
+    feeder.is_stalled[:] = False
+    feeder.run(840)
+    feeder.change_owner().run(830)
+    assert feeder.live.intervals[FIRST + 1].verdict == "may_be_over" and max(feeder.charged_kw[900:]) <= 0
+    # Discharge brings the sum to its aim, so it is too deep by no more than the floor adds to the sum.
+    lift_kw = max(feeder.live.ranges.low_kw[0] - large_farms_kw, 0.0)
+    assert 0.97 * CAP_KW - lift_kw - 55 < np.mean(feeder.draws_kw[900:1800]) < CAP_KW
+
+
+@still_open("new load beside an idle large farm is added to that farm's floor")
+def test_a_busier_day_at_80_percent_of_the_cap_beside_an_idle_large_farm_has_no_alarm_or_discharge():
+    feeder = beside_a_large_farm(700.0, 0.0)
+    under(feeder, 800.0, 0.0)
+    assert not any(alarms(feeder, 600)) and min(feeder.charged_kw) == 0

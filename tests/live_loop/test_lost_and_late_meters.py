@@ -7,6 +7,7 @@ from lowmere.alarms import AlarmKind
 from lowmere.core.live.constraint_log import overload_alarm
 from tests.live_loop.feeder_model import BOTH, CAP_KW, FIRST, FeederModel
 from tests.live_loop.test_what_is_said import Overload
+from tests.open_bugs import still_open
 
 LOW = {"a lost phase": lambda kw: kw * 2 / 3, "an offset": lambda kw: kw - 300}
 
@@ -79,3 +80,42 @@ def test_a_late_meter_beside_a_prompt_one_that_reads_low_clears_no_breach():
         loop.read(now_s, "main", now_s, true_kw[second] / 2 + wobble_kw)
         loop.read(now_s, "second", now_s - 15, true_kw[second - 15] + wobble_kw)
     assert loop.intervals[FIRST + 1].bounds.most >= true_kw[900:1800].mean() > CAP_KW
+
+
+def after_a_meter_with_an_offset_is_lost() -> FeederModel:
+    """It read 400 kW too much of a draw of 100. The load is now 500 kW, of which it would read 900."""
+    feeder = FeederModel(100.0, 0.0, 0.0)
+    feeder.meters["second"] = lambda kw: kw + 400
+    feeder.run(120)
+    feeder.meters["second"] = lambda kw: None
+    feeder.run(30)
+    feeder.set_load(500.0)
+    return feeder
+
+
+def test_the_ratio_to_a_lost_meter_stops_charging_but_asks_for_no_discharge():
+    feeder = after_a_meter_with_an_offset_is_lost()
+    feeder.run(200)
+    assert min(feeder.charged_kw) == 0 and feeder.decision.cut == 1
+
+
+def test_an_overload_by_both_the_ratio_and_the_difference_to_a_lost_meter_gets_discharge():
+    feeder = after_a_meter_with_an_offset_is_lost()
+    feeder.set_load(700.0)
+    assert feeder.run(400)[-100:].mean() == pytest.approx(0.57, abs=0.04)
+
+
+@still_open("the alarm goes by the ratio to a lost meter, which multiplies an offset")
+def test_a_lost_meters_offset_raises_no_alarm_of_overload_that_it_would_not_have_raised_itself():
+    feeder = after_a_meter_with_an_offset_is_lost()
+    feeder.is_stalled[:] = True
+    feeder.run(200)
+    assert not overload_alarm(feeder.status.constraints[0])
+
+
+@still_open("a new owner makes up for the quarter-hour's mean, which goes by the ratio to a lost meter")
+def test_the_ratio_to_a_lost_meter_makes_no_new_owner_ask_for_discharge():
+    feeder = after_a_meter_with_an_offset_is_lost()
+    feeder.run(200)
+    feeder.change_owner().run(100)
+    assert min(feeder.charged_kw) == 0

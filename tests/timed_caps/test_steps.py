@@ -115,7 +115,7 @@ def test_the_live_loop_keeps_to_each_step_and_uses_the_room_of_the_higher_ones(m
     else:  # A sum can't tell load from charging. Before a cut, the draw is one that could last through it.
         guard_kw = model.status.reserves_kw["guard_kw"]
         lasting_kw = np.array([(1000 + 700) / 2, 950, (1000 + 750) / 2])
-        assert (means_kw[[3, 5, 7]] > 0.94 * (lasting_kw - guard_kw)).all()
+        assert (means_kw[[3, 5, 7]] > 0.96 * (lasting_kw - guard_kw)).all()
     logged = model.live.state.intervals["import"]
     assert [logged[FIRST + n].cap_kw for n in (1, 2)] == pytest.approx([2650 / 3, 800])
 

@@ -62,6 +62,7 @@ class MeterReading(NamedTuple):
     lowest_kw: float  # the one that shows the most export
     span: Bounded  # of all fresh readings, even those that are not steered by: any one may be the true one
     unconfirmed_kw: float | None = None  # a lone meter's own reading, if it differed from one that is lost
+    guessed_kw: float = 0.0  # of `kw`: what the lost one would not show, if its fault was an offset
 
 
 class FeederMeters(Struct, dict=True, omit_defaults=True):
@@ -168,15 +169,19 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
             times_s, used_kw = [each.measured_s for each in used], [each.kw for each in used]
             fresh_kw = [each.kw for each in used + by_fault["frozen"] + by_fault["higher"]]
             lost = self._lost_beside(now_s, used[0]) if len(fresh_kw) == 1 else []
+            sure_kw = max(used_kw)
             for meter_id in lost:
                 implied_kw = used[0].implied_kw(meter_id, self._usual_cap_kw)
                 fresh_kw += implied_kw
-                used_kw += implied_kw[:1] * (not self.monitors[meter_id].is_set_aside)
+                if not self.monitors[meter_id].is_set_aside:
+                    used_kw.append(implied_kw[0])
+                    sure_kw = max(sure_kw, min(implied_kw))
             disputed_kw = max((max(used_kw) - each.kw for each in by_fault["lower"]), default=0.0)
             frozen_kw = max((each.kw for each in by_fault["frozen"]), default=-math.inf)
             figures = max(used_kw), disputed_kw, len(used), frozen_kw, min(used_kw)
             span, unconfirmed_kw = Bounded(min(fresh_kw), max(fresh_kw)), used[0].kw if lost else None
-            self.reading = MeterReading(min(times_s), max(times_s), *figures, span, unconfirmed_kw)
+            doubts = span, unconfirmed_kw, max(used_kw) - sure_kw
+            self.reading = MeterReading(min(times_s), max(times_s), *figures, *doubts)
         return self.reading
 
     def _lost_beside(self, now_s: float, monitor: FeederMeterMonitor) -> list[str]:
@@ -202,7 +207,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         are_both_low = check.sure_gain < 1  # so the higher offsets no error either
         sure_kw += (is_alone or are_both_low) * ALONE_MARGIN * cap_kw
         draw_kw = check.corrected_kw(sure_kw, constraint.sums.largest_connection_kw)
-        sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw)
+        sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw) - reading.guessed_kw
         return Measurement(taken_s, draw_kw, draw_kw - sure_kw, 0.0, error_kw, *steering_kw)
 
     def flow(self, now_s: float, constraint: Constraint) -> Flow | None:
