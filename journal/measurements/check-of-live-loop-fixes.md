@@ -12,10 +12,10 @@ By someone who wrote none of them, at d45f9712, on a busy machine. One run of ea
 |---|---|---|---|---|
 | no meter | 0 | 0.900 | 0.743 | 0 |
 | two meters | 0 | 0.993 | 0.946 | 0 |
-| tree, no meter | not scored | | | 0 |
-| tree, two meters | not scored | | | 0 |
+| tree, no meter | 0 | 0.900 | 0.617 | 0 |
+| tree, two meters | 0 | 0.927 | 0.707 | 0 |
 
-A study's rounds don't hold the alarm for a branch with no sum, which replicas raise. By the same rule, those two branches' usual peaks came to under half of their caps.
+Savings were not compared with 0.7.0. A study's rounds don't hold the alarm for a branch with no sum, which replicas raise. By the same rule, those two branches' usual peaks came to under half of their caps.
 
 ## Finds
 
