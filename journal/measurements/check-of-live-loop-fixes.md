@@ -25,6 +25,8 @@ Savings were not compared with 0.7.0. A study's rounds don't hold the alarm for 
 | A lost meter's offset is multiplied | Real programs. One meter read 250 kW too much at a low draw, and fell silent. A true 455 kW was then shown as 1,865 kW of 900, with `over_cap`. With that meter still reporting, it was 705 kW and `under`. In the model, batteries also discharged 532 kW, and none in 0.7.0 | [the discharge is fixed](../fixes/live-loop/a-lost-meters-offset-was-multiplied.md), but for a new owner's. The alarm is open |
 | A busier day beside an idle large farm pages | The model only. After a week at 70% of the cap, a true 80% got `over_cap`, `cap_breached` and 22 kW of discharge. 0.7.0 had none. This is [the stated cost](../decisions/a-floor-in-the-live-sum-is-unsure.md) of telling overloads | open, and now listed |
 
+That discharge was not seen on the real programs. In one run the batteries already covered all of their farms' load. Two more showed no ratio, probably since the first draw was under 5% of the cap, where only the difference is kept.
+
 In the model, a meter that read 130%, 70% or nothing of the draw, and then fell silent, caused no discharge at 60% of the cap, also across a takeover.
 
 ## Tests that the fixes changed
