@@ -19,6 +19,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Curtailing while export costs money, paid for by grants](curtailing-for-a-price.md)
 - 2027-01-10: [Demand charges: a peak limit and a reserve, on the planner that we had](demand-charges.md)
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
+- 2027-01-10: [A signal names the edition of its orders](editions.md)
 - 2027-01-10: [Error bounds of the gain check](error-bounds-of-the-gain-check.md)
 - 2027-01-10: [Export goes by the worst meter](export-goes-by-the-worst-meter.md)
 - 2027-01-10: [Farms carry the replicas' shares of their pads](farms-carry-the-replicas-shares.md)
@@ -27,6 +28,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [History leaves the store](history-leaves-the-store.md)
 - 2027-01-10: [A branch with no sum is held by its farms, each to a limit from their declared peaks](holding-a-branch-with-no-sum.md)
 - 2027-01-10: [Keys apart from data, with one StatefulSet for each replica](keys-apart-from-data-in-containers.md)
+- 2027-01-10: [Limits take their detail from one load shape](limits-from-one-load-shape.md)
 - 2027-01-10: [The supervisor sets limits on etcd's own sockets](limits-on-etcds-sockets.md)
 - 2027-01-10: [Logging out at every replica](logging-out-at-every-replica.md)
 - 2027-01-10: [A replica's work follows what changed](many-feeders.md)
@@ -40,6 +42,8 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Every change to a roster goes through one rule, and shares are lowered ahead of it](one-rule-for-rosters.md)
 - 2027-01-10: [OpenADR 3 sets a tree of limits, in steps of 5 minutes](openadr-limits-in-five-minute-steps.md)
 - 2027-01-10: [Stored types are pinned by a test, and converters register themselves](pinning-stored-types.md)
+- 2027-01-10: [Reading all feeders](reading-all-feeders.md)
+- 2027-01-10: [A round that is open when every disk is rolled back is still skipped](receipts-in-a-rollback.md)
 - 2027-01-10: [Relays reserve each tick for one owner](relays-reserve-each-tick.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
 - 2027-01-10: [Saying which limit binds, among 10,000](saying-which-limit-binds.md)
@@ -47,7 +51,9 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Farms stay in their sections when a roster changes](sections-that-stay.md)
 - 2027-01-10: [Signers announce their votes first, and none votes twice](signers-announce-first.md)
 - 2027-01-10: [Sizing batteries by real studies of sample weeks](sizing-batteries.md)
+- 2027-01-10: [Farms are told the least solar that import caps need of them](solar-that-an-import-cap-needs.md)
 - 2027-01-10: [An export remembers what it saw, and other faults from running a large co-op](stale-exports-and-other-faults-of-a-large-co-op.md)
+- 2027-01-10: [States that outlast the controller](states-that-outlast-the-controller.md)
 - 2027-01-10: [Status shows the feeders in trouble, and counts the rest](status-of-many-feeders.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
@@ -60,6 +66,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Demand that no reading shows is stated beside the sum](unmeasured-demand-beside-the-sum.md)
 - 2027-01-10: [What the guard can give back with no meter](what-the-guard-can-give-back.md)
 - 2027-01-10: [Where the extra CPU between rounds went, and how much was won back](where-the-extra-cpu-went.md)
+- 2027-01-10: [Which of two records of a quarter-hour stands](which-record-stands.md)
 - 2027-01-09: [The backup rested on a gauge where the inverter had no reserve](a-reserve-that-was-only-read-back.md)
 - 2027-01-09: [Compiling at install, and the operator's commands](compiling-at-install.md)
 - 2027-01-09: [Light and heavy days, and what else two meters leave unused](light-and-heavy-days.md)

@@ -3,7 +3,14 @@
 Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [An independent check of trees of limits and their 5-minute steps](an-independent-check-of-trees-of-limits.md)
+- 2027-01-10: [An independent check of the fixes to export and devices](check-of-export-and-device-fixes.md)
+- 2027-01-10: [An independent check of the fixes to the live loop's verdicts and alarms](check-of-live-loop-fixes.md)
+- 2027-01-10: [An independent check of the fixes to the proof, commands and privacy](check-of-proof-commands-and-privacy-fixes.md)
+- 2027-01-10: [An independent check of the fixes to the store, upgrades and inputs](check-of-store-fixes.md)
+- 2027-01-10: [An independent check of the fixes to the signal's path](check-of-wire-fixes.md)
+- 2027-01-10: [Fixing the worst bugs of 0.7.0: what was run, and what failed](fixing-the-worst-bugs-of-0-7-0.md)
 - 2027-01-10: [Leaving other farms out does not hide one that is missing](hiding-a-farm-that-is-missing-alone.md)
+- 2027-01-10: [Three independent checks of 0.7.0](independent-checks-of-0-7-0.md)
 - 2027-01-10: [What limits that come every five minutes cost](limits-that-come-every-five-minutes.md)
 - 2027-01-10: [The promises, checked on a tree of limits, faulty links and slow disks](promises-on-a-tree-and-faulty-links.md)
 - 2027-01-10: [The promises, checked with datagrams and several workers](promises-with-datagrams.md)

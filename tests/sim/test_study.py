@@ -25,7 +25,7 @@ def test_without_faults_a_study_publishes_the_same_policies_as_the_real_cluster(
     studied = study(fleet, tmp_path / "study", rounds=8, seed=5)
     assert len(set(real.published().values())) == 16
     assert studied.published() == real.published()
-    # The live sum's noise differs, so a battery can reach the same charge by other steps, which round apart.
+    # Signals differ a little around a round's start, and a mean power can then differ in its last bit.
     for row, real_row in zip(studied.rows("dispatch"), real.rows("dispatch"), strict=True):
         assert row == real_row | {"battery_kw": pytest.approx(real_row["battery_kw"], rel=1e-14, abs=0)}
 

@@ -2,7 +2,12 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A busy farm in shadow mode counts past its connection (open)](a-farm-that-counts-past-its-connection.md)
+- 2027-01-10: [A farm that joined had the others discharge under the cap](a-joining-farm-brought-discharge.md)
 - 2027-01-10: [One false quarter-hour on every meter refused a week of rounds](a-peak-that-no-feeder-carries.md)
+- 2027-01-10: [In a roll-out, the fleet's saving was the first live farm's (open in part)](a-total-of-one-live-farm.md)
+- 2027-01-10: [The week that versions carry repeated hours over different farms](the-week-repeated-hours-over-other-farms.md)
+- 2027-01-10: [Two outcomes showed a neighbour's usual day](two-outcomes-showed-a-neighbours-day.md)
 - 2027-01-10: [`lowmere verify` accused a farm that had lost its disk](verify-after-a-lost-disk.md)
 - 2027-01-09: [A cut-off farm ignored a cap that had been over a day away](a-cap-over-a-day-away.md)
 - 2027-01-09: [A cheating owner could read a farm's draw at once](a-cheating-owner-reads-more-slowly.md)

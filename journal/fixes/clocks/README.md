@@ -2,6 +2,14 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A clock that was set back erased a proved breach](a-clock-set-back-erased-a-breach.md)
+- 2027-01-10: [A farm's clock moved its timed caps](a-farms-clock-moved-its-caps.md)
+- 2027-01-10: [One fast clock made a restore hold rounds for a day](a-fast-clock-held-rounds-after-a-restore.md)
+- 2027-01-10: [A fast clock's readings kept the true ones out](a-fast-clock-kept-true-readings-out.md)
+- 2027-01-10: [A slow clock that was slewed right was called wrong for good](a-slewed-clock-stayed-wrong.md)
+- 2027-01-10: [One slow clock cut the end off a signed proof](a-slow-clock-cut-the-proof-short.md)
+- 2027-01-10: [`tariff set` trusted an outvoted clock](a-tariff-set-by-a-wrong-clock.md)
+- 2027-01-10: [`caps list` hid a cap from a replica with a slow clock](caps-hidden-by-a-slow-clock.md)
 - 2027-01-10: [Seconds that were not surely dated counted as safe](seconds-that-were-not-surely-dated.md)
 - 2027-01-09: [A change under replicas' fast clocks dropped a cap that was in force](a-cap-dropped-by-a-fast-clock.md)
 - 2027-01-09: [A clock that was behind at a boot ran the battery](a-clock-behind-at-boot.md)

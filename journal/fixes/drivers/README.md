@@ -2,8 +2,16 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A broker that forgot the reserve](a-broker-that-forgot-the-reserve.md)
+- 2027-01-10: [A check left solar limited in shadow mode](a-check-left-solar-limited-in-shadow-mode.md)
+- 2027-01-10: [A device that was only busy](a-device-that-was-only-busy.md)
+- 2027-01-10: [A hybrid that could not discharge](a-hybrid-that-could-not-discharge.md)
 - 2027-01-10: [A feeder meter's word that it is prompt](a-meters-word-that-it-is-prompt.md)
+- 2027-01-10: [A stop that left grid charging on](a-stop-that-left-grid-charging-on.md)
+- 2027-01-10: [A Victron that lost its meter](a-victron-that-lost-its-meter.md)
+- 2027-01-10: [Grid charging after a dead or hung computer](grid-charging-after-a-dead-computer.md)
 - 2027-01-10: [A farm's readings that are delayed before the broker](readings-delayed-before-the-broker.md)
+- 2027-01-10: [Solar limits with no timer](solar-limits-with-no-timer.md)
 - 2027-01-09: [A broker's restart idled the battery](a-broker-that-forgot-the-charge.md)
 - 2027-01-09: [A Huawei dongle was never read](a-dongle-that-was-never-read.md)
 - 2027-01-09: [One late MQTT receipt could idle a battery for good](a-late-receipt-that-never-cleared.md)

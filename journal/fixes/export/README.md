@@ -2,9 +2,15 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A cap on export that could not be held was shown as held](a-cap-that-was-shown-as-held.md)
 - 2027-01-10: [A study counted a filled gap as an export breach](a-filled-gap-is-no-export-breach.md)
+- 2027-01-10: [Listing one site took a branch's sum away](a-listed-site-took-a-branchs-sum.md)
+- 2027-01-10: [A hung farm was counted as holding its part of a branch's export cap](a-part-for-a-farm-that-never-heard-it.md)
+- 2027-01-10: [A site's limit on import was held only as a mean](a-sites-limit-held-only-as-a-mean.md)
 - 2027-01-10: [A sleeping inverter declares no sun](a-sleeping-inverter-declares-no-sun.md)
 - 2027-01-10: [Caps that were counted as held, though a farm did not hold them](caps-that-farms-did-not-hold.md)
+- 2027-01-10: [A farm charged from sun that the same turn curtailed](charging-under-sun-that-was-curtailed.md)
+- 2027-01-10: [Curtailment overloaded a small branch, and passed a site's limit](curtailment-that-overloaded-a-small-branch.md)
 - 2027-01-10: [Solar that was listed with no limit raised no alarm beforehand](listed-solar-that-nothing-limits.md)
 - 2027-01-09: [A fall in load just after a lower limit was exported](a-fall-in-load-behind-a-moving-limit.md)
 - 2027-01-09: [A study counts a gap in a sunny farm's trace as export](a-gap-that-counts-as-export.md)

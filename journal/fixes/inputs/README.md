@@ -2,11 +2,34 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A cap from now was said to have begun earlier](a-cap-from-now-was-backdated.md)
+- 2027-01-10: [A huge limit made a farm ignore every later cap](a-huge-limit-deafened-a-farm.md)
+- 2027-01-10: [A limit on a farm with no keys was listed as held](a-limit-held-by-nobody.md)
+- 2027-01-10: [`farms add` gave a battery no wear](added-battery-had-no-wear.md)
+- 2027-01-10: [`apply` refused a folder with no `branches.csv`, or without some columns](apply-without-a-column.md)
 - 2027-01-10: [One call turns a table's bytes into text](bytes-into-text.md)
+- 2027-01-10: [`caps cancel` lifted another farm's cap](cancel-lifted-another-cap.md)
+- 2027-01-10: [Empty arguments of the Python client meant everything](client-and-empty-arguments.md)
+- 2027-01-10: [The Python client crashed on values from numpy and pandas](client-and-numpy.md)
 - 2027-01-10: [A column that could be demand or import is asked about](demand-or-import-is-asked.md)
+- 2027-01-10: [One feeder's ended rows refused every feeder's caps](ended-rows-of-one-feeder.md)
+- 2027-01-10: [Applying a fresh export ended a colleague's wait for lower shares](export-ends-a-wait.md)
+- 2027-01-10: [Applying a fresh export moved farms between sections](fresh-export-changed-sections.md)
+- 2027-01-10: [The deployment guide left the co-op on UTC](guide-left-utc.md)
+- 2027-01-10: [Holidays did not survive a spreadsheet](holidays-from-a-spreadsheet.md)
+- 2027-01-10: [`fleet import` dropped `demand_price`](import-dropped-demand-price.md)
+- 2027-01-10: [`caps load` dropped a last row as a total](last-cap-taken-for-a-total.md)
 - 2027-01-10: [Meters were valued at a loss on a run of one day](meters-valued-on-one-day.md)
+- 2027-01-10: [Months that a spreadsheet made into a date capped the wrong season](months-made-into-a-date.md)
+- 2027-01-10: [A cancelled OpenADR event began at once](openadr-cancelled-event-began.md)
+- 2027-01-10: [An OpenADR limit of the default length vanished](openadr-length-of-zero.md)
+- 2027-01-10: [A programme's units were never read](openadr-programme-units.md)
+- 2027-01-10: [A programme that got no answer held up every OpenADR event](openadr-programme-with-no-answer.md)
+- 2027-01-10: [A repeating OpenADR event was refused for its repeats](openadr-refused-for-repeats.md)
 - 2027-01-10: [OpenADR 3 servers that list every event, and requests that grew with the fleet](openadr-servers-that-list-everything.md)
+- 2027-01-10: [An OpenADR 3.1 event lost most of its targets](openadr-targets-in-parts.md)
 - 2027-01-10: [Prices in another currency or sign, and past prices that changed](prices-in-another-currency-or-sign.md)
+- 2027-01-10: [A farm called `'=y` was exported as `=y`](quoted-formula-as-an-id.md)
 - 2027-01-10: [Totals that catch up after a gap](totals-that-catch-up.md)
 - 2027-01-09: [Home Assistant's total for a day was taken for an hour's](a-days-total-in-an-hours-column.md)
 - 2027-01-09: [`--demand-column`, given for one file, dropped the others' solar](a-demand-column-that-dropped-solar.md)

@@ -2,6 +2,10 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [Adding a worker in Kubernetes lost a port](a-lost-port-in-kubernetes.md)
+- 2027-01-10: [Viewers were shown any password in the OpenADR address](a-password-in-the-openadr-address.md)
+- 2027-01-10: [With 1,000 feeders a theft could not be confirmed](confirming-a-thousand-feeders.md)
+- 2027-01-10: [Each new OpenADR limit spoilt the review after a theft](review-spoilt-by-openadr.md)
 - 2027-01-10: [Revoked keys and logins that still counted](the-safe-way-by-default.md)
 - 2027-01-09: [A founder's first disk helped one thief fork a version](a-founders-first-disk.md)
 - 2027-01-09: [A fourth rotation in a round locked the farm out, and left its old keys in](a-fourth-rotation.md)

@@ -2,12 +2,30 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A branch's meter sent raw readings once its branch had no sum](a-branchs-meter-sent-its-readings.md)
+- 2027-01-10: [A gap in a cut was set against the wrong cap](a-gap-in-a-cut.md)
+- 2027-01-10: [Slow batteries held a step of only a fifth of the cap](a-late-step-behind-slow-batteries.md)
+- 2027-01-10: [A lost meter's offset was multiplied, and emptied the batteries](a-lost-meters-offset-was-multiplied.md)
+- 2027-01-10: [A low meter was trusted once the other's link failed](a-low-meter-left-alone.md)
 - 2027-01-10: [An alarm named no farm, and farms that needed upgrading were called silent](alarms-that-named-no-farm.md)
+- 2027-01-10: [The increment gives every farm the meters' reading](an-increment-that-gave-the-draw.md)
+- 2027-01-10: [With no meter, twelve hours at 117% raised no lasting alarm](an-overload-within-the-floors.md)
+- 2027-01-10: [An owner whose tick raised kept its feeder](an-owner-that-raised-stayed.md)
+- 2027-01-10: [After a takeover, the proof had only one owner's binding time](binding-time-after-a-takeover.md)
+- 2027-01-10: [Batteries charged ahead of a known cut, and breached the quarter-hour](charging-ahead-of-a-cut.md)
 - 2027-01-10: [The live sum stopped once its owner had spent its deals](deals-that-ran-out.md)
 - 2027-01-10: [A green verdict after a surge that no owner saw](green-after-a-surge-that-no-owner-saw.md)
 - 2027-01-10: [A green verdict beside a quarter-hour's mean far over the cap](green-beside-a-mean-over-the-cap.md)
+- 2027-01-10: [Late readings counted in the quarter-hour in which they arrived](late-readings-filed-by-arrival.md)
+- 2027-01-10: [Lost datagrams lapsed grants, though the farm had a connection](loss-with-a-connection-to-spare.md)
 - 2027-01-10: [Relays pinged every sound farm twice a tick](pings-that-doubled-a-farms-data.md)
+- 2027-01-10: [No room was kept before a feeder's first owner, or for long timeouts with no owner](room-that-only-a-running-owner-kept.md)
+- 2027-01-10: [Signals went on while orders did not](signals-outran-their-orders.md)
 - 2027-01-10: [The slowest battery's grant was reserved for too briefly](the-slowest-batterys-grant.md)
+- 2027-01-10: [0.6.0's wire is gone](the-wire-of-0-6-0.md)
+- 2027-01-10: [Meters' readings were signed as the sum of farms](the-wrong-source-was-signed.md)
+- 2027-01-10: [Two owners could still sum one tick](ticks-guessed-by-time.md)
+- 2027-01-10: [Two copies of a farm both held grants](two-copies-both-charged.md)
 - 2027-01-10: [What a change of owner forgot](what-a-change-of-owner-forgot.md)
 - 2027-01-09: [A branch's breach fired no Prometheus alert](a-branch-breach-that-paged-nobody.md)
 - 2027-01-09: [A long overload with a gap raised no `cap_breached`](a-breach-with-a-gap.md)

@@ -2,13 +2,42 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A new machine wrote its outside copy on a bare mount point](a-bare-mount-point-on-a-new-machine.md)
 - 2027-01-10: [A missing outside copy passed for a new one, or was skipped](a-copy-that-must-exist.md)
+- 2027-01-10: [A full store could not move its history out](a-full-store-kept-its-history.md)
+- 2027-01-10: [A replica whose API hung was called sound](a-hung-api-was-called-sound.md)
+- 2027-01-10: [A rollback or a restart undid a logout, and a restore logged nobody out](a-logout-that-was-undone.md)
+- 2027-01-10: [A lone replica answered from older files that were put under its etcd](a-lone-etcd-back-on-older-files.md)
+- 2027-01-10: [A day that had moved to a file was written again, with less](a-moved-day-was-written-again.md)
+- 2027-01-10: [A farm's name was lost if its bad message came while an outcome was stored](a-name-during-an-outcome.md)
 - 2027-01-10: [A new field of the roster changed every fleet's digest](a-new-field-changed-a-fleets-digest.md)
+- 2027-01-10: [A replaced share had no history for an hour](a-new-share-without-history.md)
+- 2027-01-10: [Last month's proof followed today's roster](a-past-proof-followed-the-roster.md)
 - 2027-01-10: [A refused round was then listed as waiting](a-refusal-that-became-waiting.md)
+- 2027-01-10: [A restore turned a proved breach into "possibly"](a-restore-hid-a-breach.md)
+- 2027-01-10: [A key rotation was confirmed while a lone replica's copy failed](a-rotation-that-no-copy-held.md)
 - 2027-01-10: [A silent replica raised no alarm of its own while the store was being compared or restored](a-silent-replica-during-a-restore.md)
+- 2027-01-10: [A briefly slow store herded every feeder onto one worker](a-slow-store-herded-feeders.md)
+- 2027-01-10: [In an upgrade, a default copy counted as a named one](a-spare-that-counted-as-named.md)
 - 2027-01-10: [A cancelled watch, a request far too large, and files of any size](a-watch-that-etcd-cancelled.md)
 - 2027-01-10: [An upgrade that stopped rounds, and failed the other replicas' readiness](an-upgrade-that-stopped-rounds.md)
+- 2027-01-10: [`apply` exited with 2 after it had lowered a share](apply-refused-after-a-change.md)
+- 2027-01-10: [Only the last 100,000 changes could be read](changes-in-pages.md)
+- 2027-01-10: [`go-back` named the next version, though another was stored](go-back-behind-a-stored-version.md)
+- 2027-01-10: [`caps load` stored part of a file, and said that nothing was changed](half-a-file-of-caps.md)
 - 2027-01-10: [History and the appended copy, under faults](history-under-faults.md)
+- 2027-01-10: [`restore` and `apply` deleted later holidays in silence](holidays-deleted-in-silence.md)
+- 2027-01-10: [A held-up change undid a later one that had nothing to write](late-change-after-a-no-op.md)
+- 2027-01-10: [The store waited for a person if the other logs ended before the best one's snapshot](logs-that-end-before-a-snapshot.md)
+- 2027-01-10: [Over 64 threads on one client had changes cut off](many-threads-on-one-client.md)
+- 2027-01-10: [A farm that was moved to a new feeder was unknown for a moment](moved-farm-unknown.md)
+- 2027-01-10: [One flipped bit in a saved member list kept the cluster from starting](one-bit-in-the-member-list.md)
+- 2027-01-10: [One lost share of three stopped commands](one-lost-share-blocked-commands.md)
+- 2027-01-10: [One old or broken replica failed every command](one-old-replica-blocked-commands.md)
+- 2027-01-10: [Reads failed, or showed a cap of 0, while a feeder was removed](reads-beside-a-removal.md)
+- 2027-01-10: [Shedding could shed nothing](shedding-that-shed-nothing.md)
+- 2027-01-10: [The last quarter-hour before an outage or a removal was missing from the proof](the-last-quarter-hour-of-a-proof.md)
+- 2027-01-10: [A change that was too large for the store was called an outage](too-large-is-no-outage.md)
 - 2027-01-09: [The daily backup replaced the only one that held the lost changes](a-backup-over-a-fuller-one.md)
 - 2027-01-09: [A temporary cap was lifted between the replicas' upgrade and the farms'](a-cap-that-an-upgrade-lifted.md)
 - 2027-01-09: [A cold start fills a narrow link, and it stays full](a-cold-start-on-a-narrow-link.md)

@@ -12,8 +12,8 @@ from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.tariff import caps_kw
 from lowmere.core.limits import check, summed
 from lowmere.core.limits.gaps import Gaps
+from lowmere.core.live.checked_sum import CheckedSum
 from lowmere.core.live.export import ExportLease
-from lowmere.core.live.farms_sum import FarmsSum
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.farm import active_limits
 from lowmere.core.protocol.farm.trust import Trust
@@ -55,9 +55,8 @@ def _take_any_round_for_a_check(last, outlook, *rest, standing=check.standing_su
     return replace(standing(last, outlook, *rest), checked_cap_kw=pack(caps_kw(outlook)))
 
 
-def _doubt_floors_twice(sums, reading, *rest, measure=FarmsSum.measure):
-    seen = measure(sums, reading, *rest)
-    return seen._replace(unsure_kw=seen.unsure_kw + 2 * float(sums.bounds.lifted_kw.sum()))
+def _doubt_floors_twice(checked, now_s, reading, constraint):
+    return constraint.sums.lifted_kw(reading) + float(constraint.sums.bounds.lifted_kw.sum())
 
 
 def _lease_only_by_two_meters(loop, *rest, decisions=FeederLoop.decisions):
@@ -91,7 +90,7 @@ PLANTED = {
     "floors_hide_an_overload": Bug(
         "load_passes_the_cap_by_more_than_a_large_farms_floor",
         "RELIEF",
-        (FarmsSum, "measure", _doubt_floors_twice),
+        (CheckedSum, "_lifted_kw", _doubt_floors_twice),
     ),
     "a_silent_meter_ends_every_export_lease": Bug(
         "a_meter_is_silent_while_load_lives_on_the_sun",
