@@ -49,7 +49,9 @@ The script for a cap from now timed out in its set-up twice, and so did its cont
 | the upgrade from the last release | A cap's id grew to 16 digits, so it is compared by its first six. It failed once more on overloaded cores, with its message lost, and then passed three times |
 | two planted bugs | One's line had moved. The other doubled a doubt that the loop no longer has in full, so it now plants both parts |
 | the live loop's saved fields | A new field. It is listed as not saved, which may lose a quarter-hour's record; see the known issues |
-| the page's live draw | Its farms sent no datagrams, which signals now need |
+| the page's live draw, an emergency cap, OpenADR through a death | Their farms sent no datagrams, which signals now need |
+| a metered run's report | A real fault of the fix for a lost meter: see `journal/fixes/live-loop/a-meter-that-returns.md`. That fix has had no independent check |
+| a liar among 30 farms, and random faults with 30 s batteries | Both failed before the rounding of increments was undone, and pass since. In the second, batteries use 5.5% of the cap, against 6.4% in 0.7.0 |
 | a study against the real cluster | One row of 1,152 differed in its last bit, for a reason that was not found. It is compared to 14 digits |
 | the known issues' list | Until the README had each open bug |
 | the farmer's page, a flood of the API, rotating all farms, parts on separate machines, two slow rejoins | Each timed out once, with the machine's load at over 100 |

@@ -49,7 +49,7 @@ def test_a_cap_waits_for_no_round_and_outlives_the_owner(tmp_path):
     metered = (replace(FEEDER, metered=True),)
     with (
         running_coop(tmp_path, 3, metered, 3600, PATIENT) as coop,
-        running_farms(coop) as farms,
+        running_farms(coop, has_ticks=True) as farms,
         posting_readings(coop, 400),
     ):
         eventually(lambda: in_fallback(farms) == {False} and live(coop).get("draw_kw"))

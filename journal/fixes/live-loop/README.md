@@ -7,6 +7,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [Slow batteries held a step of only a fifth of the cap](a-late-step-behind-slow-batteries.md)
 - 2027-01-10: [A lost meter's offset was multiplied, and emptied the batteries](a-lost-meters-offset-was-multiplied.md)
 - 2027-01-10: [A low meter was trusted once the other's link failed](a-low-meter-left-alone.md)
+- 2027-01-10: [A meter that came back was compared by its readings from before the silence](a-meter-that-returns.md)
 - 2027-01-10: [An alarm named no farm, and farms that needed upgrading were called silent](alarms-that-named-no-farm.md)
 - 2027-01-10: [The increment gives every farm the meters' reading](an-increment-that-gave-the-draw.md)
 - 2027-01-10: [With no meter, twelve hours at 117% raised no lasting alarm](an-overload-within-the-floors.md)

@@ -14,6 +14,7 @@ If two differ and one then loses its link, the other may be the faulty one. So t
 import math
 from collections import deque
 from collections.abc import Collection
+from itertools import pairwise
 from statistics import median
 from typing import Literal
 
@@ -109,9 +110,11 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
 
     def note_difference(self, other_id: str, other: "FeederMeterMonitor", scale_kw: float) -> None:
         """Remember how it differs from a meter that has just read, in case that one's link fails."""
-        if not (self._recent and other._recent):
+        since_s = max(self._returned_s, other._returned_s)  # Earlier readings are of another load.
+        own_kw, other_kw = ([kw for at_s, kw in each._recent if at_s >= since_s] for each in (self, other))
+        if not (own_kw and other_kw):
             return
-        both_kw = median(kw for _, kw in self._recent), median(kw for _, kw in other._recent)
+        both_kw = median(own_kw), median(other_kw)
         if not is_under(min(both_kw), max(both_kw), scale_kw):
             if abs(both_kw[0]) >= SMALL_DRAW * scale_kw:
                 self.differences.pop(other_id, None)
@@ -163,6 +166,12 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
             return 0.0
         before_kw = [kw for _, kw in before]
         return max(min(first_kw, last_kw) - max(before_kw), min(before_kw) - max(first_kw, last_kw))
+
+    @property
+    def _returned_s(self) -> float:
+        """When its recent readings began again after a silence, if they hold one."""
+        gaps = pairwise(at_s for at_s, _ in self._recent)
+        return max((end_s for start_s, end_s in gaps if end_s - start_s > LATE_S), default=-math.inf)
 
     @property
     def _is_frozen(self) -> bool:
