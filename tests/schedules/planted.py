@@ -20,6 +20,7 @@ from lowmere.core.protocol.farm.keeper import FarmKeeper
 from lowmere.core.protocol.farm.machine import Clocks, FarmMachine, Reaction
 from lowmere.core.protocol.farm.round import FarmRound
 from lowmere.core.protocol.farm.trust import Trust
+from lowmere.core.protocol.live_sum.keeping import Keeping
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.reporter import Reporter
 from lowmere.core.protocol.messages import Query, SignedOutcome
@@ -319,10 +320,12 @@ def pads_follow_from_the_farms_name(stock, live, *dealt):
     return stock(live, *dealt)
 
 
-@around(keeper.Keeper, "answer", "TICK_ONCE:", live=True)
-def a_keeper_answers_a_tick_twice(answer, own, entry):
-    own._answered = -1
-    return answer(own, entry)
+@around(Keeping, "take_piece", "TICK_ONCE:", live=True)
+def a_keeper_answers_a_tick_twice(take_piece, own, piece):
+    """Both the pieces and the keeper refuse a second entry, so both must forget the first."""
+    if (kept := own.epochs.get(piece.epoch)) and kept.answer and kept.pieces.get(piece.index) != piece:
+        kept.pieces, kept.answer, kept.keeper._answered = {}, None, -1
+    return take_piece(own, piece)
 
 
 @around(keeper, "is_summable", "FRESH_FARMS: .* 7 reports", live=True)
