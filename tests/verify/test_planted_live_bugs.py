@@ -249,9 +249,10 @@ BUGS = {
     ),
     "a keeper answers a tick twice": Bug(
         "prying owner",
-        KEEPER,
-        "if entry.tick <= self._answered",
-        "self._answered = -1",
+        "core/protocol/live_sum/keeping.py",
+        "newest = next(iter(kept.pieces.values()), piece)",
+        "if kept.answer and kept.pieces.get(piece.index) != piece: "
+        "kept.pieces, kept.answer, kept.keeper._answered = {}, None, -1",
         {Invariant.TICK_ONCE},
     ),
     "a keeper totals seven farms": Bug(
