@@ -55,6 +55,7 @@ The script for a cap from now timed out in its set-up twice, and so did its cont
 | a study against the real cluster | One row of 1,152 differed in its last bit, for a reason that was not found. It is compared to 14 digits |
 | the planted keeper that answers a tick twice | Only the deleted polled sum reached it. Datagrams' pieces refuse a second entry too, so the search went on until the whole run was stopped. It now removes both guards |
 | the planted live sum with no noise | It did not fail, but seeds 0 to 31 miss it, since the checker needs 60 samples from one epoch. Its search now starts at seed 42, which catches it. Pooling samples over epochs would be better |
+| the same planted keeper, in the simulated cluster | The same cause and change. That run of the cluster tests was stopped at 231 of 617 |
 | the known issues' list | Until the README had each open bug |
 | the farmer's page, a flood of the API, rotating all farms, parts on separate machines, two slow rejoins | Each timed out once, with the machine's load at over 100 |
 | the deployment guide | Once, on the full machine: one of three batteries stayed at a sixth of the others' power. The cause was not found |
