@@ -22,12 +22,13 @@ from lowmere.core.grid.site import USUAL_TIMEOUT_S
 from lowmere.core.live.ledger import GRANT_LIFE_S
 from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.devices.batteries.modbus import PROFILES, read_profile
-from lowmere.farm.going_live import fingerprint
+from lowmere.farm.going_live import fingerprint, read_pass, record_pass
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.config import BadConfig
 from tests.devices.modbus import ModbusServer
 from tests.drivers.rig import SITE, blocks, driver_for, opened, read_until
+from tests.upgrade import last_release
 
 ACME, BENCH = blocks("adding-a-modbus-device.md", "toml")
 HOLDING, INPUT, WRITE_ONE, WRITE_MANY = 3, 4, 6, 16
@@ -250,7 +251,7 @@ async def test_a_stop_switches_off_a_huaweis_grid_charging_and_starts_no_run(
     huawei, tmp_path, states_its_stop, refused
 ):
     text = (PROFILES / "huawei-luna.toml").read_text()
-    (tmp_path / "own.toml").write_text(text if states_its_stop else text.partition("stop = [")[0])
+    (tmp_path / "own.toml").write_text(text if states_its_stop else text.partition("#: stop = [")[0])
     async with opened(huawei.table | {"profile": "own.toml"}, folder=tmp_path) as driver:
         await driver.command(20, 15)
         huawei.writes.clear()
@@ -453,3 +454,34 @@ def test_a_pass_for_an_included_profile_has_the_fingerprint_that_release_0_7_0_g
     driver = {"kind": "modbus", "profile": profile, "host": "h"}
     (path := tmp_path / "farm.toml").write_bytes(msgspec.toml.encode({"site": site, "driver": driver}))
     assert fingerprint(path).startswith(released)
+
+
+def farm_with_a_copy_of(profile, folder):
+    site = {"site_id": "a", "share_kw": 60, "battery": msgspec.to_builtins(SITE.battery)}
+    driver = {"kind": "modbus", "profile": "own.toml", "host": "h"}
+    (folder / "own.toml").write_text((PROFILES / f"{profile}.toml").read_text())
+    (path := folder / "farm.toml").write_bytes(msgspec.toml.encode({"site": site, "driver": driver}))
+    record_pass(path)
+    return path
+
+
+@pytest.mark.cluster
+def test_the_last_release_opens_a_farms_own_copy_of_each_profile_and_takes_its_pass(tmp_path):
+    last_release.install(tmp_path)
+    for profile in PROFILES.iterdir():
+        (folder := tmp_path / profile.stem).mkdir()
+        path = farm_with_a_copy_of(profile.stem, folder)
+        assert read_profile("own.toml", folder).stop
+        code = (
+            "from pathlib import Path; from lowmere.farm.going_live import require_pass\n"
+            "from lowmere.devices.batteries.modbus import read_profile\n"
+            f"path = Path({str(path)!r}); require_pass(path); print(read_profile('own.toml', path.parent).name)"
+        )
+        assert last_release.output_of(tmp_path, code).strip() == read_profile("own.toml", folder).name
+
+
+def test_a_change_to_a_marked_line_of_a_farms_own_profile_needs_a_new_check(tmp_path):
+    path, profile = farm_with_a_copy_of("huawei-luna", tmp_path), tmp_path / "own.toml"
+    assert read_pass(path)
+    profile.write_text(profile.read_text().replace("sound = 1", "sound = 0"))
+    assert not read_pass(path)

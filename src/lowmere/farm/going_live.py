@@ -48,6 +48,7 @@ class Pass(Struct, frozen=True):
     has_panels: bool = False  # by the [driver] table's own word
     has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
     timeout_s: float = 0.0  # within which the battery was seen to stop by itself
+    marked_lines: tuple[str, ...] | None = None  # of the farm's own profile; None from release 0.7.0
     # No check sets this. The devices are a test's, with an exact gauge and prompt readings.
     is_for_stand_ins: bool = False
 
@@ -138,7 +139,7 @@ def whole_pass(config: Path) -> Pass:
     """The pass of a check that tries all of this config."""
     site = site_to_check(config)
     reserve = site.backup_kwh / site.battery.kwh if site.usable_kwh else 0.0
-    return Pass(fingerprint(config), reserve, is_reserve_read=reserve > 0)
+    return Pass(fingerprint(config), reserve, is_reserve_read=reserve > 0, marked_lines=_marked_lines(config))
 
 
 def record_pass(config: Path, passed: Pass | None = None) -> None:
@@ -154,7 +155,8 @@ def read_pass(config: Path) -> Pass | None:
         return None
     with suppress(OSError, msgspec.DecodeError):
         passed = msgspec.json.decode(_pass_path(config).read_bytes(), type=Pass)
-        return passed if passed.fingerprint == fingerprint(config) else None
+        has_same_lines = passed.marked_lines in (None, _marked_lines(config))
+        return passed if passed.fingerprint == fingerprint(config) and has_same_lines else None
     return None
 
 
@@ -187,18 +189,24 @@ def fingerprint(config: Path) -> str:
     """A digest of what a check tries: the [driver] table, its Modbus profile, and whether it discharges."""
     settings, profile = read_config(config, Installation), {}
     if settings.driver.get("kind") == "modbus":
-        from lowmere.devices.batteries.modbus_profile import PROFILES, profile_path  # the `modbus` extra
+        from lowmere.devices.batteries.modbus_profile import profile_path  # the `modbus` extra
 
         path = profile_path(settings.driver["profile"], config.resolve().parent)
         profile = tomllib.loads(path.read_text("utf-8-sig")) | {"name": "", "tried_on_hardware": False}
         profile.pop("idles_after_timeout", None)  # It changes no register, and the check has its own finding.
-        if (
-            path.parent == PROFILES
-        ):  # These came after 0.7.0, and a pass must outlast an upgrade or a rollback.
-            profile = {key: value for key, value in profile.items() if key not in ("stop", "grid_status")}
     battery = settings.site.battery
     tried = settings.driver, profile, battery.kwh * battery.kw > 0, settings.site.usable_kwh > 0
     return hashlib.sha256(msgspec.json.encode(tried, order="sorted")).hexdigest()
+
+
+def _marked_lines(config: Path) -> tuple[str, ...]:
+    """Those of the farm's own Modbus profile. The fingerprint lacks them, so that it outlasts a rollback."""
+    driver = read_config(config, Installation).driver
+    if driver.get("kind") != "modbus" or not str(driver["profile"]).endswith(".toml"):
+        return ()
+    from lowmere.devices.batteries.modbus_profile import MARKED_LINE  # the `modbus` extra
+
+    return tuple(MARKED_LINE.findall((config.resolve().parent / driver["profile"]).read_text("utf-8-sig")))
 
 
 def has_free_scales(driver: dict[str, Any]) -> bool:

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -20,10 +20,10 @@ class BadConfig(UserError):
     """A config that can't be used. The message names the file and the key."""
 
 
-def read_config(path: Path, kind: type[T]) -> T:
+def read_config(path: Path, kind: type[T], preprocess: Callable[[str], str] = str) -> T:
     """A TOML file, decoded as `kind`. Raises BadConfig."""
     try:
-        return msgspec.toml.decode(read_small(path).decode("utf-8-sig"), type=kind)
+        return msgspec.toml.decode(preprocess(read_small(path).decode("utf-8-sig")), type=kind)
     except PermissionError as error:
         raise BadConfig(f"{path}: {error.strerror}; run this as the file's owner (sudo -u USER)") from None
     except msgspec.ValidationError as error:

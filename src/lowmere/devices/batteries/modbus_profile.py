@@ -4,6 +4,8 @@ docs/how-to/adding-a-modbus-device.md describes the file. Lowmere's own profiles
 """
 
 import math
+import re
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -17,6 +19,8 @@ from lowmere.devices.registers import Address, NumberType, Table, WordOrder, lar
 from lowmere.runtime.config import BadConfig, read_config
 
 PROFILES = Path(__file__).with_name("profiles")
+# Release 0.7.0 refuses a key that it doesn't know. It takes these lines for comments, so a farm can roll back.
+MARKED_LINE = re.compile(r"(?m)^#: (.*)")
 _POWERS = ("power", "charge_power", "discharge_power")
 
 
@@ -205,7 +209,7 @@ def read_profile(name: str, folder: Path) -> Profile:
     """The profile that `profile_path` finds. Raises BadConfig."""
     path = profile_path(name, folder)
     try:
-        return read_config(path, Profile)
+        return read_config(path, Profile, partial(MARKED_LINE.sub, r"\1"))
     except BadConfig as error:
         raise BadConfig(f"`driver.profile`: {error}") from None
 
