@@ -19,6 +19,26 @@ The farm needs nothing new on the wire. The cap check already counts each such b
 
 **Cost.** Otherwise the battery stores only spare solar. On a feeder whose evening peak closes the allowance, or behind a connection that is smaller than the load plus the battery, such a farm loses all that it saved by buying cheap power. The study fleets have no such battery, so that was not measured. Its plan and bids still count on the grid.
 
+### With no firm cap
+
+An independent check found that this never allows the switch on a default feeder. With no firm cap, a cut to any figure may come unannounced, so the fallback allowance is 0.
+
+| option | result |
+|---|---|
+| Judge an unattended charge by the caps that are known | A cut that is announced after the computer fails is then passed by a battery. That is inside the fault model |
+| **Huawei: force the charge, and leave the switch off** | Chosen. The forced run has a timer, and the programme stays barred from the grid |
+| Learn from a stall at run time that the firmware needs the switch | Each trial is a false fault of about a minute, and a true stall would end all buying |
+| **Try it in `farm check`** | Chosen. Firmware that refuses is held to spare solar, as before |
+
+The evidence for Huawei is users' reports, and not the maker's word: evcc's pull request 30975, of 2026, says that a forced charge needs no such switch, while its issue 17692, of 2024, was about setting it. A hybrid in good sun passes the trial on solar alone. If it then needs the switch, it shows as a battery that ignores its commands, and that message asks for a check with no sun.
+
+**Model 124 has no safe charge from the grid here.** The model charges from the grid only while `ChaGriSet` is 1, and the computer may fail at any such moment. Its one timer, `InOutWRte_RvrtTms`, either runs or does not:
+
+- If not, the forced charge goes on until the battery is full.
+- If so, it lifts the two rate limits, and leaves `ChaGriSet` at 1. The programme is then bounded only by `WChaMax`, which is at least the power that was commanded, since the rates are percentages of it.
+
+So every state that charges from the grid can go on doing so for hours with no controller, and a cut to just above the feeder's load is passed by it. No reserve helps, since the cut may take all the room. Pulsing the switch only lowers the odds. What is left is the operator's `firm_cap_kw`, or model 704.
+
 ## A limit on solar with no timer
 
 | option | result |

@@ -23,6 +23,7 @@ from lowmere.core.protocol.outcome import Outcome, sign
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S
+from lowmere.farm.going_live import Pass
 from tests.devices.sunspec import HybridFarm
 from tests.drivers.faulty_devices import Curtailed, Gateway, SunSpec
 from tests.drivers.test_faults import DEVICES, listed_for
@@ -46,8 +47,9 @@ NO_FIRM_CAP = still_open("its switch has no timer, and an unattended charge coul
 SHARE_OF_NOTHING = still_open("its fallback is a share of 0 under any cap that no round has dealt out")
 
 
-async def booted(kind, site, folder, patch):
+async def booted(kind, site, folder, patch, passed=None):
     rig = Rig(folder, site=site)
+    rig.passed = passed
     device = kind(rig, patch, folder)
     rig.driver = open_driver(device.table, DriverContext(site, folder, False, rig))
     await rig.boot()
@@ -110,7 +112,7 @@ async def test_a_battery_is_left_within_every_limit(name, state, tmp_path, monke
             revise(rig, site_limits=later_limit("import", 65.0))
         await run(device, 30)
         if device.writes_left == math.inf:
-            is_held = state == "idle" or (name in HAVE_GRID_SWITCHES and state != "room for all")
+            is_held = state == "idle" or (name == "124" and state != "room for all")
             assert np.sign(round(device.battery_kw)) == (-1 if state == "discharging" else not is_held)
 
     async for ending, device in each_ending(start, enter):
@@ -191,22 +193,25 @@ async def discharging_hybrid(is_held_to_share, folder, patch):
     return device
 
 
-@pytest.mark.parametrize(
-    "name", ["mqtt", *(pytest.param(each, marks=NO_FIRM_CAP) for each in HAVE_GRID_SWITCHES)]
-)
+@pytest.mark.parametrize("name", ["mqtt", "huawei-luna", pytest.param("124", marks=NO_FIRM_CAP)])
 async def test_a_battery_charges_by_its_award_on_a_feeder_with_no_firm_cap(name, tmp_path, monkeypatch):
     device = await awarded_with_no_firm_cap(name, tmp_path, monkeypatch)
-    assert device.battery_kw > 5
+    assert device.battery_kw > 5 and not device.rig.program.loop.remark
+    device.own_kw = SITE.battery.kw
+    device.rig.time_s += 60  # Its computer has failed.
+    assert device.battery_kw == 0
 
 
-async def test_a_battery_that_is_held_for_want_of_a_firm_cap_says_so(tmp_path, monkeypatch):
-    device = await awarded_with_no_firm_cap("huawei-luna", tmp_path, monkeypatch)
-    assert "`firm_cap_kw`" in device.rig.program.loop.remark
+@pytest.mark.parametrize("name", HAVE_GRID_SWITCHES)
+async def test_a_battery_that_needs_its_switch_and_lacks_a_firm_cap_says_so(name, tmp_path, monkeypatch):
+    passed = Pass("", needs_grid_switch=name != "124")
+    device = await awarded_with_no_firm_cap(name, tmp_path, monkeypatch, passed)
+    assert "`firm_cap_kw`" in device.rig.program.loop.remark and not device.battery_kw
 
 
-async def awarded_with_no_firm_cap(name, folder, patch):
+async def awarded_with_no_firm_cap(name, folder, patch, passed=None):
     """Any cut may then come unannounced, so rounds issue a fallback allowance of 0."""
-    device = await booted(BATTERIES[name], listed_for(name), folder, patch)
+    device = await booted(BATTERIES[name], listed_for(name), folder, patch, passed)
     device.percent = 50
     await run(device, 6)
     device.rig.open(1)

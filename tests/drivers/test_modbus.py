@@ -475,7 +475,8 @@ def test_the_last_release_opens_a_farms_own_copy_of_each_profile_and_takes_its_p
         code = (
             "from pathlib import Path; from lowmere.farm.going_live import require_pass\n"
             "from lowmere.devices.batteries.modbus import read_profile\n"
-            f"path = Path({str(path)!r}); require_pass(path); print(read_profile('own.toml', path.parent).name)"
+            f"path = Path({str(path)!r}); require_pass(path)\n"
+            "print(read_profile('own.toml', path.parent).name)"
         )
         assert last_release.output_of(tmp_path, code).strip() == read_profile("own.toml", folder).name
 

@@ -463,3 +463,19 @@ async def test_a_solar_inverter_that_ignores_or_refuses_its_limit_does_not_pass(
         await checked(Curtailing(solar_kw=45.0, obeys=False))
     with pytest.raises(Undecided, match="took no limit: refused"):
         await checked(Curtailing(limit_solar=AsyncMock(side_effect=OSError("refused"))))
+
+
+@pytest.mark.parametrize("needs_switch", [False, True])
+async def test_the_check_finds_whether_a_charge_needs_the_switch_for_charging_from_the_grid(needs_switch):
+    class Switched(Installation):
+        overrides_grid_switch = is_on = True
+
+        def allow_grid_charging(self, is_allowed):
+            self.is_on = is_allowed
+
+        async def command(self, battery_kw, hold_s):
+            is_refused = needs_switch and not self.is_on
+            await super().command(min(battery_kw, 0.0) if is_refused else battery_kw, hold_s)
+
+    found = await check_installation(installation := Switched(), SITE, installation, print)
+    assert found.needs_grid_switch == needs_switch

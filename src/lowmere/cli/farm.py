@@ -194,6 +194,7 @@ def check(
     passed = replace(
         passed, untried_kw=untried, has_own_programme=found.has_own_programme, timeout_s=found.timeout_s
     )
+    passed = replace(passed, needs_grid_switch=found.needs_grid_switch)
     record_pass(config, replace(passed, interval=int(clock.now_s() // INTERVAL_S)))
     if go_live:
         leave_shadow_mode(config)

@@ -80,6 +80,7 @@ class FarmApp:
         is_undated = driver.has_undated_meter and not self._passed.is_for_stand_ins
         timeout_s = 0.0 if config.shadow else max(self._passed.timeout_s, driver.fixed_timeout_s)
         devices = Devices(config.shadow, is_tried, self._passed.has_own_programme, is_undated, timeout_s)
+        devices = devices._replace(needs_grid_switch=self._passed.needs_grid_switch)
         self.loop = ControlLoop(self.round_client, driver, self._writer, clock, backup, devices)
         self._states_solar = config.states_solar and driver.reads_solar
         self._untried: list[str] = []  # the figures that now matter, and whose scale nothing has shown

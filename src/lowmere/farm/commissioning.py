@@ -2,12 +2,12 @@
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from lowmere.core.control.battery_response import LEAST_KW
 from lowmere.core.control.checks import UNDATED_ANSWER_S, unlisted_timeout
 from lowmere.core.grid.site import MAX_RESPONSE_S, MAX_TIMEOUT_S, USUAL_TIMEOUT_S, Site
-from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.devices.batteries import DeviceSample, Driver, ReservingDriver
 from lowmere.farm.commissioning_bench import (
     FIRST_READING_S,
     LEAST_POWER,
@@ -45,6 +45,7 @@ class Findings(NamedTuple):
     is_solar_silent: bool  # throughout
     has_own_programme: bool  # The battery ran by itself after a command had run out.
     timeout_s: float = 0.0  # within which it stopped by itself
+    needs_grid_switch: bool = False  # It refused a charge with that switch off.
 
 
 async def check_installation(
@@ -76,7 +77,9 @@ async def check_installation(
         idle = await (check.readings() if read_only else check.run(power_kw, least_load_kw, has_room))
         if not read_only:
             await try_solar_limit(bench, has_export_cap)
-        return Findings(idle, bench.is_solar_silent, check.has_own_programme, check.timeout_s)
+        return Findings(
+            idle, bench.is_solar_silent, check.has_own_programme, check.timeout_s, check.needs_grid_switch
+        )
     finally:
         try:
             await driver.close()
@@ -90,7 +93,7 @@ class _Check:
     def __init__(self, bench: Bench, shown: Displays, ask: Callable[[str], bool] | None) -> None:
         self._bench, self._shown, self._ask = bench, shown, ask
         self._discharge_kw = 0.0  # at which that was tried; 0 for a battery that is all backup
-        self.has_own_programme = False
+        self.has_own_programme = self.needs_grid_switch = False
         self.timeout_s = float(
             getattr(bench.driver, "fixed_timeout_s", 0.0)
         )  # as the driver says, until it is tried
@@ -145,6 +148,7 @@ class _Check:
             )
         await self._step(bench.power_kw, "charge")
         await self._timeout()
+        await self._charge_with_switch_off()
         await bench.stop(0.0)  # which must switch off any charging from the grid
         if bench.site.backup_kwh and self._discharge_kw:  # Last, since it may leave nothing to discharge.
             await bench.settle_at_zero()
@@ -340,6 +344,26 @@ class _Check:
             + f", or the co-op must list its `timeout_s`, of up to {MAX_TIMEOUT_S} s"
             * (listed_s < MAX_TIMEOUT_S)
         )
+
+    async def _charge_with_switch_off(self) -> None:
+        """Try a driver's word that its commands override the switch for charging from the grid."""
+        bench, driver = self._bench, cast(ReservingDriver, self._bench.driver)
+        if not getattr(driver, "overrides_grid_switch", False):
+            return
+        await self._make_room(steps=1)
+        await bench.settle_at_zero()
+        driver.allow_grid_charging(False)
+        try:
+            charging = await bench.await_move(bench.power_kw)
+        except FellShort:
+            self.needs_grid_switch = True
+            bench.say("switch     it needs its switch for charging from the grid, so may store only solar")
+        else:
+            is_proved = charging.battery_kw > charging.solar_kw + bench.tolerance_kw
+            source = "the grid" if is_proved else "the sun or the grid"
+            bench.say(f"switch     it charges from {source} with its own programme barred from the grid")
+        finally:
+            driver.allow_grid_charging(True)
 
     async def _make_room(self, steps: int, more_s: float = 0.0) -> None:
         if self._discharge_kw:

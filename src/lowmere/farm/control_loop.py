@@ -33,6 +33,8 @@ log = logging.getLogger(__name__)
 SAMPLE_S = 3.0
 _UNTESTED = "the battery has not been tested since its fault, and will be when it is next asked to run"
 
+_TRY_SWITCH = "; if it won't charge from the grid, run `lowmere farm check` with no sun, to try its switch"
+
 
 class ControlLoop:
     """Joins the battery controller to a driver. In shadow mode it commands nothing."""
@@ -144,6 +146,9 @@ class ControlLoop:
         self.battery.lacks_solar_timer = self._driver.lacks_solar_timer
         self.battery.limits_discharge = self._driver.limits_discharge
         self.battery.has_grid_switch = self._driver.has_grid_switch
+        self.battery.overrides_grid_switch = (
+            self._driver.overrides_grid_switch and not self._devices.needs_grid_switch
+        )
         self._checks.listing_trouble = self._driver.trouble
         self.command = command = self._round_client.turn(cautious)
         self._driver.allow_grid_charging(not self.battery.grid_charging_limit)
@@ -159,7 +164,8 @@ class ControlLoop:
         if self.backup.trouble:
             troubles["battery"] = "; ".join(filter(None, (troubles.get("battery"), self.backup.trouble)))
         if self.battery.response.trouble and "battery" not in troubles:
-            troubles["setpoint"] = self.battery.response.trouble
+            may_need_switch = self.battery.grid_charging_limit and self.battery.overrides_grid_switch
+            troubles["setpoint"] = self.battery.response.trouble + (_TRY_SWITCH if may_need_switch else "")
         if self._is_untested and not troubles.keys() & {"battery", "setpoint", "meter"}:
             self.remark = self.remark or _UNTESTED
         await self._writer.sync()
@@ -245,10 +251,12 @@ class ControlLoop:
             return f"recent demand is not yet counted, since {words}: compare it with the device's display"
         if self.is_held_for_a_later_cap:
             return "the solar inverter has no timer, so it is already held under a later cap on export"
-        return (limit := self.battery.grid_charging_limit) and (
-            "the battery stores only spare solar: if this computer failed during a charge from the grid, the "
-            f"inverter's own programme could pass {limit}"
-        )
+        if self.battery.stores_only_solar:
+            return (
+                "the battery stores only spare solar: if this computer failed during a charge from the grid, "
+                f"the inverter's own programme could pass {self.battery.grid_charging_limit}"
+            )
+        return ""
 
     async def _read(self) -> Sample:
         try:

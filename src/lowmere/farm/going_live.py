@@ -48,6 +48,7 @@ class Pass(Struct, frozen=True):
     has_panels: bool = False  # by the [driver] table's own word
     has_own_programme: bool = False  # The battery was seen to run by itself after a command had run out.
     timeout_s: float = 0.0  # within which the battery was seen to stop by itself
+    needs_grid_switch: bool = False  # It refused a charge with that off, against its driver's word.
     marked_lines: tuple[str, ...] | None = None  # of the farm's own profile; None from release 0.7.0
     # No check sets this. The devices are a test's, with an exact gauge and prompt readings.
     is_for_stand_ins: bool = False

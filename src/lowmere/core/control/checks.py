@@ -25,6 +25,7 @@ class Devices(NamedTuple):
     has_own_programme: bool  # The check saw the battery run after a command had run out.
     has_undated_meter: bool  # whose readings may have been delayed unseen
     timeout_s: float = 0.0  # for which the battery runs on with no command, by the check or the driver
+    needs_grid_switch: bool = False  # The check saw it refuse a charge with that switch off.
 
 
 class DeviceChecks:

@@ -58,6 +58,10 @@ class ReservingDriver(Driver, Protocol):
         """Whether a charge switches on charging from the grid, which no timer switches off."""
 
     @property
+    def overrides_grid_switch(self) -> bool:
+        """Whether a command charges from the grid with that switch off, which binds only the programme."""
+
+    @property
     def has_own_programme(self) -> bool:
         """Whether the battery may run by its own programme, and not stay idle, once a command runs out."""
 

@@ -27,6 +27,7 @@ TRAITS: dict[str, bool | float] = {
     "limits_discharge": False,
     "has_own_programme": False,
     "has_grid_switch": False,
+    "overrides_grid_switch": False,
     "fixed_timeout_s": 0.0,
     "has_outside_watchdog": False,  # Something between the driver and the battery ends its commands.
     "has_undated_meter": False,  # Its readings may have been delayed unseen.

@@ -75,7 +75,7 @@ class ModbusDriver:
         self._stopped: set[Write] = set()  # those of them that the device has taken since the last command
         self._switches = {step.address for step in self._profile.command if step.is_grid_switch}
         self.has_grid_switch = self.has_own_programme and bool(self._switches)
-        self._may_charge_from_grid = True
+        self.overrides_grid_switch, self._may_charge_from_grid = self._profile.overrides_grid_switch, True
         self._meter_unit, self._units_to_try = _USUAL_METER_UNIT, itertools.cycle(_METER_UNITS)
         self._modbus_lock = asyncio.Lock()
 

@@ -19,7 +19,7 @@ from lowmere.devices.registers import Address, NumberType, Table, WordOrder, lar
 from lowmere.runtime.config import BadConfig, read_config
 
 PROFILES = Path(__file__).with_name("profiles")
-# Release 0.7.0 refuses a key that it doesn't know. It takes these lines for comments, so a farm can roll back.
+# Release 0.7.0 refuses an unknown key. It takes these lines for comments, so a farm can roll back.
 MARKED_LINE = re.compile(r"(?m)^#: (.*)")
 _POWERS = ("power", "charge_power", "discharge_power")
 
@@ -148,6 +148,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     # since many devices return to their own programme. Turn it on if the device holds 0 kW after its timeout.
     # See journal/decisions/batteries-with-their-own-programme.md.
     idles_after_timeout: bool = False
+    # On, the battery buys power even where its switch for charging from the grid must stay off. Off by
+    # default, since a device that needs the switch would seem to have stalled. Turn it on if the switch binds
+    # only the device's own programme. See journal/decisions/states-that-outlast-the-controller.md.
+    overrides_grid_switch: bool = False
 
     def __post_init__(self) -> None:
         values = [step.value for step in self.command]

@@ -91,6 +91,7 @@ class BatteryController:
         self.lacks_solar_timer = False  # with which that inverter would go to its fallback by itself
         self.limits_discharge = False  # The inverter is a hybrid, whose limit is on its whole output.
         self.has_grid_switch = False  # with no timer, for charging from the grid
+        self.overrides_grid_switch = False  # Its commands charge from the grid with that switch off.
         self.grid_charging_limit = ""  # that an unattended charge could pass, so that the switch stays off
         self.has_own_programme = False  # that the battery returns to when its last command has run out
         self.inverter = InverterWatch()
@@ -128,6 +129,11 @@ class BatteryController:
             return 0.0
         batteries = self._trust.listed.battery, self._trust.installed.battery
         return float(max(each.kw if each.kwh else 0.0 for each in batteries))
+
+    @property
+    def stores_only_solar(self) -> bool:
+        """Whether charging from the grid needs a switch that must stay off."""
+        return bool(self.grid_charging_limit) and not self.overrides_grid_switch
 
     def recall(self, first_interval: int, demand_kw: Floats, solar_kw: Floats, imports: bytes) -> None:
         """Add stored means of earlier intervals to the history, and plan again at the next sample."""
@@ -216,7 +222,7 @@ class BatteryController:
         if heard and self.site.overrun_s:
             start = max(self._possible_s[1] / INTERVAL_S, self._during[0])
             inputs = inputs._replace(bounds=_with_room_to_run_on(inputs.bounds, self.site, heard, start))
-        if self.grid_charging_limit:
+        if self.stores_only_solar:
             inputs = inputs._replace(bounds=_with_no_grid_charging(inputs.bounds))
         # A limit that is set for a price must lapse by itself, or it would outlast a controller that dies.
         can_lapse = self.can_curtail and not self.lacks_solar_timer
