@@ -12,7 +12,7 @@ from lowmere.core.protocol.signal_messages import WHOLE
 from lowmere.lab.checker.increments import SILENT_S
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.live_reports import EpochObservations, Epochs, LiveReports
-from lowmere.lab.checker.live_sums import EpochSums, judge_ticks
+from lowmere.lab.checker.live_sums import EpochSums, judge_noise, judge_ticks
 from lowmere.lab.checker.signals import LAPSED_S, LEASE_S, GrantBound, issued_s
 from tests.schedules import history as events
 from tests.schedules import workload
@@ -129,8 +129,11 @@ class LiveChecker(Checker):
         def expect(claim: Invariant, holds: object, tick: int, example: str) -> None:
             self._expect(claim, holds, "tick {}: {}", tick, example)
 
-        for terms, told in self._epochs.items():
-            EpochSums(terms, told, self._feeder_in(told), (), expect).judge()
+        noises = [
+            (terms.first_tick, EpochSums(terms, told, self._feeder_in(told), (), expect).judge())
+            for terms, told in self._epochs.items()
+        ]
+        judge_noise(noises, expect)
         judge_ticks(self._epochs.values(), expect)
 
     def _ended(self, versions: dict[int, str]) -> None:

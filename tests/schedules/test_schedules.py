@@ -76,8 +76,7 @@ def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
     plant(monkeypatch)
     if breach.startswith("RUNS_ACKNOWLEDGED"):  # The booted copy would find it before the checker could.
         monkeypatch.setattr("tests.schedules.nodes.assert_a_boot_loosens_nothing", lambda *_: None)
-    # Noise is judged only in a long epoch, which few schedules have. The seeds before this one take minutes.
-    for seed in range(42 if bug == "the_live_sum_has_no_noise" else 0, 2000):
+    for seed in range(2000):
         failure, _ = attempt(seed, live=bug in PLANTED_LIVE, hostile=bug in PLANTED_HOSTILE)
         if failure and re.match(breach, failure):
             assert f"--first {seed} " in failure

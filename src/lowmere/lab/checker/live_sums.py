@@ -39,6 +39,22 @@ def judge_ticks(epochs: Iterable[EpochObservations], expect: Expect) -> None:
         expect(Invariant.TICK_ONCE, count == 1, tick, f"keepers answered for {count} sets of reports")
 
 
+def judge_noise(epochs: Iterable[tuple[int, list[float]]], expect: Expect) -> None:
+    """Judges the size of the keepers' noise, given each epoch's first tick and what its `judge` returned.
+
+    Short epochs are pooled, since none of them has enough samples. A long one is judged by itself, so that
+    the others can't make up for it.
+    """
+    pooled: list[float] = []
+    for first_tick, noises in epochs:
+        if len(noises) < NOISE_SAMPLES:
+            if len(pooled := pooled + noises) < NOISE_SAMPLES:
+                continue
+            noises, pooled = pooled, []
+        deviation = np.std(noises) * math.sqrt(GROUPS)
+        expect(Invariant.LIVE_NOISE, deviation > 0.5, first_tick, f"{deviation:.0%} of the due deviation")
+
+
 class EpochSums:
     """Judges every sum of one epoch that a keeper answered."""
 
@@ -73,18 +89,13 @@ class EpochSums:
                 self._fits[number] = site_id in sites and _is_within(claimed, sites[site_id], terms.quantity)
                 self._shares[: len(stock.seeds), number] = _shares_of(stock, digest)
 
-    def judge(self) -> None:
-        """Judges each tick, and then the size of the keepers' noise over all of them."""
+    def judge(self) -> list[float]:
+        """Judges each tick. Returns each group's noise in each, as a part of the deviation that is due."""
         if self._has_two_meters:
             is_of_batteries = self._terms.quantity == Quantity.BATTERY
             self._expect(Invariant.NO_DRAWS, is_of_batteries, self._terms.first_tick, "it adds up draws")
-        noises_kw = [
-            kw for entry, answers in self._told.answers.items() for kw in self._judge(entry, answers)
-        ]
-        if len(noises_kw) >= NOISE_SAMPLES:
-            deviation_kw, due_kw = np.std(noises_kw) * math.sqrt(GROUPS), self._terms.noise_kw
-            example = f"a deviation of {deviation_kw:.2f} kW, not {due_kw:.2f}"
-            self._expect(Invariant.LIVE_NOISE, deviation_kw > due_kw / 2 > 0, self._terms.first_tick, example)
+        due_kw = self._terms.noise_kw or math.inf  # so that terms with no noise fail too
+        return [kw / due_kw for each in self._told.answers.items() for kw in self._judge(*each)]
 
     def _judge(self, entry: Entry, answers: Mapping[str, tuple[int, ...]]) -> list[float]:
         """Returns each group's noise in kW, if the histories hold all of the entry's reports."""

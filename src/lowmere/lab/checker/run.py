@@ -21,7 +21,7 @@ from lowmere.lab.checker.dispatch import SteppedRun
 from lowmere.lab.checker.farm_history import FarmHistory
 from lowmere.lab.checker.increments import Increments
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
-from lowmere.lab.checker.live_sums import EpochSums, judge_ticks
+from lowmere.lab.checker.live_sums import EpochSums, judge_noise, judge_ticks
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.older_run import verify_older_run
 from lowmere.lab.checker.run_data import RunData
@@ -93,9 +93,12 @@ def _judge_live_sums(data: RunData, feeder: Feeder, observed: Observations, repo
             )
 
     judge_ticks(observed.epochs.values(), expect)
+    noises = []
     for terms, told in observed.epochs.items():
-        (sums := EpochSums(terms, told, feeder, observed.blind, expect)).judge()
+        sums = EpochSums(terms, told, feeder, observed.blind, expect)
+        noises.append((terms.first_tick, sums.judge()))
         report.gaps["reports in live sums that no history has"] += sums.unrecorded
+    judge_noise(noises, expect)
 
 
 def _replay_all(data: RunData, processes: int) -> Replayed:
