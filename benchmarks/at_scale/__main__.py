@@ -30,10 +30,10 @@ from lowmere.replica.ownership.placement import round_delays
 from lowmere.runtime.files import raise_open_file_limit
 from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 
-SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 25.0, 0.02  # to make the fleet, write the folders and start replicas
-HISTORY_BYTES_PER_S = 8e6
+SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 35.0, 0.03  # to make the fleet, write the folders and found replicas
+HISTORY_BYTES_PER_S = 5e6
 # A new cluster evens out its feeders after a minute, which must be over before costs are measured.
-COLD_START_S, STARTING_S_PER_FARM_AND_CORE = 50.0, 0.035
+COLD_START_S, STARTING_S_PER_FARM_AND_CORE = 70.0, 0.035
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
 MEMORY, FOLDER_BYTES = Path("/dev/shm"), 100_000  # of one farm
@@ -62,6 +62,7 @@ def parse() -> argparse.Namespace:
     planning.add_argument(
         "--warm-s", type=float, help="from the farms' start to the first round; or by the farms"
     )
+    planning.add_argument("--set-up-s", type=float, help="for `here`: until the farms start; or by the farms")
     planning.add_argument("--follow-s", type=float, default=0.0, help="end this long into the last round")
     planning.add_argument("--history-days", type=int, default=MONTH_DAYS, help="that the store begins with")
     planning.add_argument("--unreliable", type=float, default=0.05, help="late, and as many reconnecting")
@@ -143,7 +144,7 @@ def run_here(given: argparse.Namespace, folder: Path, for_farms: Path) -> None:
     warm_up()
     farms_s = SET_UP_S_PER_FARM_AND_CORE * plan.farms / given.processes
     history_s = history_bytes(plan.farms, plan.feeders, plan.history_days) / HISTORY_BYTES_PER_S
-    start_s = time.time() + SET_UP_S + farms_s + history_s + plan.warm_s
+    start_s = time.time() + (given.set_up_s or SET_UP_S + farms_s + history_s) + plan.warm_s
     start_s, out = start_s + -start_s % SAMPLE_S, given.out or folder
     shared = f"--plan={folder}", f"--out={out}", f"--start={start_s:.0f}", f"--processes={given.processes}"
     parts = [

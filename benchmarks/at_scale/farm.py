@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.at_scale.datagrams import KeptKeys, lose_while
+from benchmarks.at_scale.joins import tls_key
 from benchmarks.at_scale.messages import recorded
 from benchmarks.at_scale.sums import no_noise
 from benchmarks.at_scale.turns import Turns
@@ -36,6 +37,7 @@ from lowmere.lab.run.scenario import farm_secret
 from lowmere.learning.update import LocalUpdate
 from lowmere.provision.folders import write_farm
 from lowmere.runtime.clock import WallClock
+from lowmere.runtime.pki.authority import write_key
 from tests.scale_check.plan import EMERGENCY_PART, Run, feeder_id, short_digest
 from tests.scale_check.records import Records
 
@@ -78,6 +80,8 @@ class RecordedFarm(RoundClient):
         secret, feeder = farm_secret(plan.seed, site.site_id), feeder_id(traces.feeder)
         path = write_farm(data / site.site_id, run.keys, feeder, site, plan.servers, secret, run.settings)
         self._config = config = read_farm_config(path)
+        write_key(Path(config.tls.key), key := tls_key(secret))  # the one that it joined with
+        Path(config.tls.certificate).write_bytes(run.keys.farms.admit(site.site_id, key.public_key()))
         list_cache = config.replica_list_cache()
         dial = recorded(dialler(config.tls.client(), list_cache), traces.row, records)
         dial = turns.around(dial, lambda: self.link._limits)

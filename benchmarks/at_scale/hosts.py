@@ -88,16 +88,16 @@ def _host(run: Run, kind: type[RecordedFarm], traces: list[Traces], data: Path, 
     own_host = f"127.1.{part}.{index + 1}" if run.plan.servers[0].host.startswith("127.") else ""
     records, lines = Records(), Lines(run.plan.uplink_mbit_s, own_host)
     SumRecorder(records).attach()
-    turns, traces = Turns(), sorted(traces, key=lambda each: each.row)
+    turns = Turns()
     farms = [kind(run, each, data, records, turns) for each in traces]
     gc.freeze()
 
     tasks: list[asyncio.Task] = []
 
     async def start_all() -> None:
-        """Feeder by feeder, and none while this process is behind with those that have started."""
-        for farm, each in zip(farms, traces, strict=True):
-            await asyncio.sleep(run.connect_s + run.plan.starting_s * each.row / run.plan.farms - time.time())
+        """In random order, and none while this process is behind with those that have started."""
+        for place, farm in enumerate(farms):
+            await asyncio.sleep(run.connect_s + run.plan.starting_s * place / len(farms) - time.time())
             while turns.waited_s > START_BEHIND_S:
                 await asyncio.sleep(START_BEHIND_S)
             await turns.wait()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import time
 from collections import Counter
 from functools import partial
@@ -13,21 +14,17 @@ import psutil
 
 from benchmarks.at_scale.faults import strike
 from benchmarks.at_scale.operator import operate
+from benchmarks.at_scale.set_up import set_up
 from benchmarks.at_scale.usage import record_usage
-from benchmarks.driver.history import store_history
-from benchmarks.driver.machines import Machine
+from benchmarks.driver.machines import Machine, send
 from lowmere.core.live.record import DrawRecord
 from lowmere.core.protocol.codec import decode
-from lowmere.core.protocol.owner.round_config import with_noise_floor
-from lowmere.core.protocol.settings import Prices
 from lowmere.core.secagg.live.values import TICK_S
-from lowmere.lab.run.scenario import tariff_days
-from lowmere.provision.folders import write_replica
+from lowmere.replica.ownership.placement import WorkerId
 from lowmere.store import layout
-from lowmere.store.catalogue import Bootstrap, put_tariff
-from lowmere.store.client import Client, StoreUnavailable, under
+from lowmere.store.client import Client, Get, StoreUnavailable, under
 from lowmere.store.feeder_log import persist, read_evidence
-from tests.scale_check.plan import SAMPLE_S, Run, feeder_id, number_in, short_digest
+from tests.scale_check.plan import OWNER_LOST_S, SAMPLE_S, Run, feeder_id, number_in, short_digest
 from tests.scale_check.records import Records
 
 LAST_READ_S = 60.0  # A replica that was paused must first catch up.
@@ -36,29 +33,20 @@ READERS = 16
 
 async def run_replica(run: Run, number: int, data: Path, out: Path) -> None:
     """Run until the last round has ended. Called again after a crash, it carries on from `data`."""
-    server, config, prices = run.plan.servers[number], data / f"replica-{number}" / "replica.toml", None
-    if not config.exists():
-        fleet = run.fleet()
-        bootstrap = Bootstrap(run.settings, tuple(map(with_noise_floor, fleet.feeders)), (run.operator,))
-        write_replica(config.parent, run.keys, bootstrap, server, run.plan.servers, server.listen_host)
-        prices, sizes = tariff_days(fleet), {feeder.feeder_id: len(feeder.sites) for feeder in fleet.feeders}
-        del fleet, bootstrap
+    server, config = run.plan.servers[number], data / f"replica-{number}" / "replica.toml"
     replica, records = Machine.replica(server, config, out), Records()
     is_paused = 0 < number <= run.plan.paused
-    replica.start()
-    record_usage(out, server.name, partial(_by_name, replica))
     try:
+        sizes = {} if config.exists() else await set_up(run, number, replica)
+        replica.start()
+        record_usage(out, server.name, partial(_by_name, replica))
         async with replica.store(TICK_S) as store:
             work = [_record_owners(run, store, records), _record_sums(run, number, store, records)]
             work += [_pause(run, replica)] if is_paused else []
             work += [strike(run, number, replica)] if run.plan.fault_every_s else []
-            work += (
-                [_fill_store(run, store, replica.disk, prices, sizes, records)]
-                if prices and number == 0
-                else []
-            )
-            if prices and number == 0 and run.plan.has_operator:
-                work.append(operate(run, replica, list(sizes.values()), records))
+            work += [_lose_the_owner(run, replica, store)] if run.plan.has_operator else []
+            if sizes and number == 0 and run.plan.has_operator:
+                work.append(operate(run, replica.folder, list(sizes.values()), records))
             async with asyncio.TaskGroup() as group:
                 tasks = list(map(group.create_task, work))
                 await _record_costs(replica, number, run.end_s, out)
@@ -80,12 +68,13 @@ def _by_name(replica: Machine) -> dict[str, psutil.Process]:
     return found
 
 
-async def _fill_store(
-    run: Run, store: Client, disk: Path, prices: list[Prices], sizes: dict[str, int], records: Records
-) -> None:
-    await persist(lambda _: put_tariff(store, prices))
-    await store_history(store, disk, sizes, run.start_s, run.plan.history_days)
-    records.add("filled", time.time())
+async def _lose_the_owner(run: Run, replica: Machine, store: Client) -> None:
+    """If this replica owns the feeder that is about to be capped, kill its workers. No connection closes."""
+    await asyncio.sleep(run.emergency_s - OWNER_LOST_S - time.time())
+    with contextlib.suppress(StoreUnavailable):
+        (owner,) = await store.read(Get(layout.FeederKeys(feeder_id(0)).owner))
+        if owner and decode(owner[0].value, WorkerId).replica == replica.name:
+            send(signal.SIGKILL, replica.processes("worker"))
 
 
 async def _pause(run: Run, replica: Machine) -> None:
@@ -112,10 +101,14 @@ async def _record_costs(replica: Machine, number: int, until_s: float, out: Path
 
 
 async def _record_owners(run: Run, store: Client, records: Records) -> None:
+    """Owners from before the start don't count."""
     began_s, owners = time.time(), under(layout.OWNERS)
-    while await persist(lambda _: store.count(owners.key, owners.end)) < run.plan.feeders:
+    before = {decode(each.value, WorkerId) for each in (await persist(lambda _: store.read(owners)))[0]}
+    while True:
+        (now,) = await persist(lambda _: store.read(owners))
+        if sum(decode(each.value, WorkerId) not in before for each in now) == run.plan.feeders:
+            return records.add("owned", began_s, time.time())
         await asyncio.sleep(0.5)
-    records.add("owned", began_s, time.time())
 
 
 async def _record_sums(run: Run, number: int, store: Client, records: Records) -> None:

@@ -12,6 +12,8 @@ from tests.scale_check.figures import TICK_PROCESSES, Figures, quantile
 from tests.scale_check.plan import QUIET_S, SAMPLE_S, Run
 from tests.scale_check.records import where
 
+LINE_S = 3 * SAMPLE_S  # that each line on the load covers
+
 
 def print_report(run: Run, out: Path, as_json: bool) -> None:
     """From the records under `out`."""
@@ -62,27 +64,30 @@ def _print_load(figures: Figures) -> None:
     """Where the machine's time went, in each part of the run. It shows whether the load was the limit."""
     run, traffic, stalls = figures.run, figures.tables["traffic"], figures.tables["stalls"]
     print("from s: the cores of relays, workers, other replica processes and farms; farms late, and queued")
-    for from_s, until_s in pairwise(run.samples_s[:: QUIET_S // SAMPLE_S]):
+    for from_s, until_s in pairwise(run.samples_s[:: LINE_S // SAMPLE_S]):
         cpu_s = figures.cpu_s(from_s, until_s)
         parts_s = [cpu_s.pop(name, 0.0) for name in TICK_PROCESSES]
         before, after = (traffic["cpu_s"][traffic["at_s"] == at_s].sum() for at_s in (from_s, until_s))
-        cores = " ".join(f"{s / QUIET_S:.2f}" for s in (*parts_s, cpu_s.total(), after - before))
+        cores = " ".join(f"{s / LINE_S:.2f}" for s in (*parts_s, cpu_s.total(), after - before))
         then = where(stalls, (stalls["at_s"] >= from_s) & (stalls["at_s"] < until_s))
         late_s, queued_s = (then[name].max(initial=0) for name in ("late_s", "queued_s"))
         print(f"  {from_s - run.start_s:.0f}: {cores}; {late_s:.1f} s, {queued_s:.1f} s")
 
 
 def _print_costs(figures: Figures, from_s: float, until_s: float) -> None:
-    """What a round costs beyond the rate of the quiet time is its own."""
+    """What a round costs beyond the rate of the quiet time is its own, unless a failure changed that rate."""
     farms = figures.run.plan.farms
     cores = {name: s / QUIET_S for name, s in figures.cpu_s(*figures.quiet_s()).items()}
     spent_s = figures.cpu_s(from_s, until_s)
     round_s = {name: s - cores.get(name, 0.0) * (until_s - from_s) for name, s in spent_s.items()}
-    for label, parts_s in ("a round", round_s), ("a tick", {name: TICK_S * n for name, n in cores.items()}):
+    is_apart = not (figures.run.has_failure or figures.run.plan.fault_every_s)
+    whole = ("a round", round_s) if is_apart else (f"{until_s - from_s:.0f} s", spent_s)
+    for label, parts_s in whole, ("a tick", {name: TICK_S * n for name, n in cores.items()}):
         parts = ", ".join(f"{name} {1000 * s / farms:.3f}" for name, s in sorted(parts_s.items()))
         print(f"  CPU for {label:8} {1000 * sum(parts_s.values()) / farms:.3f} ms a farm ({parts})")
-    hourly_cores = sum(cores.values()) + max(sum(round_s.values()), 0) / 3600
-    print(f"  replicas         {farms / hourly_cores:.0f} farms a core with hourly rounds")
+    if is_apart:
+        hourly_cores = sum(cores.values()) + max(sum(round_s.values()), 0) / 3600
+        print(f"  replicas         {farms / hourly_cores:.0f} farms a core with hourly rounds")
 
 
 def _tick_to_signal_s(figures: Figures, from_s: float, until_s: float) -> np.ndarray:

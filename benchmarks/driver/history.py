@@ -7,7 +7,6 @@ reads their evidence, so random bytes of its usual size stand in for it.
 
 import asyncio
 import hashlib
-import os
 from collections.abc import Iterator, Mapping
 from functools import partial
 from pathlib import Path
@@ -49,33 +48,44 @@ async def store_history(
 
     `disk` is the data folder of the replica that `client` asks. The others fetch the old records from it.
     """
+    await store_all(client, filed_history(disk, sizes, now_s, days, is_audited=is_audited))
+
+
+def filed_history(
+    disk: Path, sizes: Mapping[str, int], now_s: float, days: int, *, is_audited: bool = True
+) -> list[Put]:
+    """Writes the old records in a replica's data folder, and returns the rest. Every call gives the same."""
+    past, rng = range(int(now_s // DAY_S) - days, int(now_s // DAY_S)), np.random.default_rng(0)
+    parts = [_rounds_and_draws({feeder_id: farms}, past, rng) for feeder_id, farms in sizes.items()]
+    parts += [_audit_log(sizes, past, rng)] if is_audited and past else []
+    left = (archived({put.key: put.value for put in part}, disk) for part in parts)
+    return [Put(key, value) for values in left for key, value in values.items()]
+
+
+async def store_all(client: Client, puts: list[Put]) -> None:
+    """Stores these in order, once the cluster is founded."""
 
     async def write(puts: list[Put]) -> None:
         await persist(lambda _: client.txn((), puts, deadline_s=WRITE_S))
 
     while not (await persist(partial(client.txn, (), [Get(layout.SETTINGS)], ()))).items[0]:
         await asyncio.sleep(0.1)
-    past = range(int(now_s // DAY_S) - days, int(now_s // DAY_S))
-    parts = [_rounds_and_draws({feeder_id: farms}, past) for feeder_id, farms in sizes.items()]
-    parts += [_audit_log(sizes, past)] if is_audited and past else []
     batch, size = [], 0
-    for part in parts:
-        for key, value in archived({put.key: put.value for put in part}, disk).items():
-            batch.append(Put(key, value))
-            size += len(value)
-            if len(batch) == MOST_PUTS or size > MOST_BYTES:
-                await write(batch)
-                batch, size = [], 0
+    for put in puts:
+        batch.append(put)
+        size += len(put.value)
+        if len(batch) == MOST_PUTS or size > MOST_BYTES:
+            await write(batch)
+            batch, size = [], 0
     await write(batch)
 
 
-def _rounds_and_draws(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
-    rng = np.random.default_rng(0)
+def _rounds_and_draws(sizes: Mapping[str, int], days: range, rng: np.random.Generator) -> Iterator[Put]:
     for feeder_id, farms in sizes.items():
         keys, earlier = layout.FeederKeys(feeder_id), layout.FeederKeys(f"earlier-{feeder_id}")
         for round in range(1, 24 * len(days) + 1):
-            yield Put(earlier.evidence(round), os.urandom(EVIDENCE_BYTES + EVIDENCE_BYTES_PER_FARM * farms))
-            yield Put(earlier.version(round), os.urandom(32))
+            yield Put(earlier.evidence(round), rng.bytes(EVIDENCE_BYTES + EVIDENCE_BYTES_PER_FARM * farms))
+            yield Put(earlier.version(round), rng.bytes(32))
         for day in days:
             means_w = enumerate(rng.integers(10_000 * farms, 45_000 * farms, DAY).tolist(), day * DAY)
             draws = {
@@ -85,9 +95,9 @@ def _rounds_and_draws(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
             yield Put(keys.draws(day) + hashlib.sha256(value := encode(draws)).hexdigest()[:16], value)
 
 
-def _audit_log(sizes: Mapping[str, int], days: range) -> Iterator[Put]:
+def _audit_log(sizes: Mapping[str, int], days: range, rng: np.random.Generator) -> Iterator[Put]:
     def stored(at_s: float, *fields) -> Put:
-        key = f"{layout.CHANGES}{int(at_s * 1e9):020}-{os.urandom(4).hex()}"
+        key = f"{layout.CHANGES}{int(at_s * 1e9):020}-{rng.bytes(4).hex()}"
         return Put(key, encode(AuditEntry(at_s, *fields)))
 
     for number, (feeder_id, farms) in enumerate(sizes.items()):

@@ -45,7 +45,6 @@ class Figures:
         sums, wrong_sums = check_sums(self.tables)
         stalls, owned = self.tables["stalls"], self.tables["owned"]
         began_s = max(self.tables["ready"]["at_s"], default=run.end_s)
-        filled_s = max(self.tables["filled"]["at_s"], default=run.end_s)
         figures = {
             "farms": plan.farms,
             "feeders": plan.feeders,
@@ -73,7 +72,7 @@ class Figures:
             "load_late_p99_s": quantile(stalls["late_s"][stalls["at_s"] > span_s[0]], 0.99),
             "load_queued_p99_s": quantile(stalls["queued_s"][stalls["at_s"] > span_s[0]], 0.99),
             "started_s": max(self.tables["farms"]["began_s"], default=run.end_s) - run.connect_s,
-            "load_began_late_s": max(began_s, filled_s) - run.connect_s,
+            "load_began_late_s": began_s - run.connect_s,
         }
         return {
             name: round(value, 6) if isinstance(value, float) else value for name, value in figures.items()
@@ -174,15 +173,8 @@ class Figures:
         return max(totals.values())
 
     def quiet_s(self) -> tuple[float, float]:
-        """The span in which ticks cost least, from just before the first round until its first deadline.
-
-        Connecting, dealing and uploading take place then too, and are no part of a tick.
-        """
-        run = self.run
-        ends_s = np.arange(run.start_s, run.start_s + run.settings.timings.upload_window_s + 1, SAMPLE_S)
-        return min(
-            ((end_s - QUIET_S, end_s) for end_s in ends_s), key=lambda span_s: self._tick_cpu_us(*span_s)
-        )
+        """The span in which ticks are costed. It is fixed, so that no run can be flattered by its choice."""
+        return self.run.start_s - QUIET_S, self.run.start_s
 
     def _ticks(self, from_s: float, until_s: float) -> float:
         """All farms' ticks. Only those that brought a signal count, so skipping some saves nothing."""

@@ -20,8 +20,11 @@ from lowmere.store.logins import Operator
 
 CONGESTED_HOUR = 21  # Cheap power begins, so every battery wants to charge.
 SAMPLE_S = 10  # of the replicas' costs
-QUIET_S = 3 * SAMPLE_S  # over which the cost of ticks is measured
-EMERGENCY_PART, EMERGENCY_S = 0.8, 22.0  # of the usual cap; and how long before the run's end it is ordered
+QUIET_S = 6 * SAMPLE_S  # before the first round, over which the cost of ticks is measured
+EMERGENCY_PART = 0.8  # of the usual cap
+# It is ordered this long after the last deadline, and this long after its feeder's owner was killed.
+EMERGENCY_AFTER_S, OWNER_LOST_S = 50.0, 10.0
+EMERGENCY_S = 120.0  # for which farms are then watched
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -67,7 +70,9 @@ class Run:
         self.connect_s, self.start_s, self._failed_s = start_s - plan.warm_s, start_s, failed_s
         self.has_failure = bool(plan.paused or failed_s)
         # The last round is followed only until its latest feeder's check must have ended.
-        last_s = timings.upload_window_s + plan.spread_s + timings.check_window_s
+        self._last_due_s = timings.upload_window_s + plan.spread_s
+        watched_s = (EMERGENCY_AFTER_S + EMERGENCY_S) * plan.has_operator
+        last_s = self._last_due_s + max(timings.check_window_s, watched_s)
         self.end_s = self.settings.start_of(self.rounds[-1]) + min(plan.follow_s or last_s, plan.round_s)
 
     @property
@@ -78,7 +83,8 @@ class Run:
     @property
     def emergency_s(self) -> float:
         """When an operator cuts the cap of the largest feeder, which is the first."""
-        return self.end_s - EMERGENCY_S
+        due_s = self.settings.start_of(self.rounds[-1]) + self._last_due_s
+        return min(due_s + EMERGENCY_AFTER_S, self.end_s - OWNER_LOST_S)
 
     @property
     def paused_round(self) -> int:

@@ -36,7 +36,6 @@ TABLES = {
     "changes": "at_s took_s",  # an operator's
     "statuses": "at_s took_s",  # likewise
     "capped": "farm at_s",  # when it heard of the emergency cap
-    "filled": "at_s",  # when the store had its prices and its history
     "owned": "began_s at_s",  # when a replica started, and when it first saw an owner for every feeder
 }
 

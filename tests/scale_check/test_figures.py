@@ -126,3 +126,11 @@ def test_an_earlier_ticks_sum_that_is_shown_as_a_later_one_is_wrong(run, tables)
 def test_a_saved_policy_that_differs_from_the_stores_is_wrong(run, tables):
     tables["saved"]["digest"][0] = 78
     assert summary(run, tables)["wrong_outcomes"] == 1
+
+
+def test_a_cheap_spell_after_the_quiet_time_does_not_lower_a_ticks_cost(run, tables):
+    costs = [
+        {"replica": 0, "at_s": at_s, "cpu_s": {"lowmere-relay": 0.002 * (at_s <= START_S)}, "memory": {}}
+        for at_s in TICKS_S
+    ]
+    assert Figures(run, tables, costs).summary()["tick_cpu_us"] == 100
