@@ -66,19 +66,23 @@ class WorstDays(Struct, frozen=True):
         )
         return WorstDays(tuple(each for each in self.sums if 0 < now - each.taken < DAY), tuple(groups))
 
+    def last_of(self, site_ids: Sequence[str]) -> DaysSum | None:
+        """The last sum, if it is of this roster."""
+        return self.sums[0] if self.sums and self.sums[0].roster_crc == _crc(site_ids) else None
+
     def before_the_last_day_kw(self, site_ids: Sequence[str], highest_kw: Floats) -> Floats | None:
         """By block, these farms' worst day but for the latest, in which a present overload may have begun.
 
         Those that the sum lacks count at their `highest_kw`. None if no sum is of this roster.
         """
-        if not self.sums or (last := self.sums[0]).roster_crc != _crc(site_ids):
+        if not (last := self.last_of(site_ids)):
             return None
         worst_kw: Floats = _days_kw(last)[:-1].max(0) + highest_kw @ np.isin(site_ids, last.missing)
         return worst_kw
 
     def groups(self, site_ids: Sequence[str]) -> Iterator[tuple[Bools, Floats]]:
         """Each group's farms, and its worst day by block. No farm is in two."""
-        if self.sums and (last := self.sums[0]).roster_crc == _crc(site_ids):
+        if last := self.last_of(site_ids):
             yield ~np.isin(site_ids, last.missing), _days_kw(last).max(0)
         for group in self.absent:
             yield np.isin(site_ids, group.site_ids), unpack(group.worst_kw)

@@ -69,7 +69,7 @@ class DoubtedBranch(Struct, frozen=True):
 
     branch_id: str
     cap_kw: float  # in force now
-    is_likely_over: bool  # Nor do their peaks on a mean day, at this time of day.
+    is_likely_over: bool  # Nor does their likely load on a mean day, at this time of day.
 
 
 class FeederHealth(Struct, frozen=True):
