@@ -51,7 +51,7 @@ def slots_with_an_alarm(coop):
 
 
 SLOTS = np.arange(DAY)
-IN_TURN_KW = 60.0 * (SLOTS // 4 % 3 == np.arange(12)[:, None] % 3)
+IN_TURN_KW = 60.0 * (np.arange(12)[:, None] % 3 == SLOTS // 4 % 3)
 ON_THE_POLE = np.arange(12)[:, None] < 3
 
 

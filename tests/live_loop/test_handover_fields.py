@@ -46,7 +46,7 @@ NOT_SAVED = {
         ConstraintLog: read_s _latest _has_no_sum
         FeederLoop: _has_new_reading _known_s
         FeederMeterMonitor: arrived_s _changed_s _unusable_s _unusable_as _recent _period_s _compared_s
-        FeederMeterMonitor: measured_s kw _still_s _still_kw _spans_kw
+        FeederMeterMonitor: measured_s kw _still_s _still_kw _spans_kw _first_differences
         FeederMeters: _charging reading _usual_cap_kw
         GainCheck: _battery_kw _last _level _foot _test
         LatestSums: *

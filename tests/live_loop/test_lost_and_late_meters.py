@@ -105,7 +105,6 @@ def test_an_overload_by_both_the_ratio_and_the_difference_to_a_lost_meter_gets_d
     assert feeder.run(400)[-100:].mean() == pytest.approx(0.57, abs=0.04)
 
 
-@still_open("the alarm goes by the ratio to a lost meter, which multiplies an offset")
 def test_a_lost_meters_offset_raises_no_alarm_of_overload_that_it_would_not_have_raised_itself():
     feeder = after_a_meter_with_an_offset_is_lost()
     feeder.is_stalled[:] = True
@@ -113,9 +112,52 @@ def test_a_lost_meters_offset_raises_no_alarm_of_overload_that_it_would_not_have
     assert not overload_alarm(feeder.status.constraints[0])
 
 
-@still_open("a new owner makes up for the quarter-hour's mean, which goes by the ratio to a lost meter")
 def test_the_ratio_to_a_lost_meter_makes_no_new_owner_ask_for_discharge():
     feeder = after_a_meter_with_an_offset_is_lost()
     feeder.run(200)
     feeder.change_owner().run(100)
     assert min(feeder.charged_kw) == 0
+
+
+def after_a_meter_is_lost_that_read(spoil, loads_kw, changes_owner=False) -> FeederModel:
+    """The second meter read this of each load in turn, and the main one is left."""
+    feeder = FeederModel(100.0, 0.0, 0.0)
+    feeder.meters |= spoil
+    for load_kw in loads_kw:
+        feeder.set_load(load_kw)
+        feeder.run(90)
+    if changes_owner:
+        feeder.change_owner().run(60)
+    feeder.meters["second"] = lambda kw: None
+    feeder.run(30)
+    return feeder
+
+
+@pytest.mark.parametrize("changes_owner", [False, True])
+@pytest.mark.parametrize("loads_kw", [(200, 300), (300, 150, 300), range(400, 200, -20)], ids=str)
+def test_an_offset_that_stayed_the_same_as_the_load_moved_is_not_multiplied(loads_kw, changes_owner):
+    feeder = after_a_meter_is_lost_that_read({"second": lambda kw: kw + 250}, loads_kw, changes_owner)
+    feeder.set_load(700.0)
+    feeder.run(200)
+    assert feeder.status.draw_kw == pytest.approx(950, abs=15)
+    assert not overload_alarm(feeder.status.constraints[0])
+    feeder.change_owner().run(100)
+    assert min(feeder.charged_kw) == 0
+
+
+@pytest.mark.parametrize("gain", [0.2, 0.33, 0.67, 0.85])
+@pytest.mark.parametrize("loads_kw", [(300,), (60, 90, 300), (600, 300), range(400, 600, 20)], ids=str)
+def test_an_overload_is_told_by_the_ratio_of_a_low_meter_however_the_load_moved(loads_kw, gain):
+    feeder = after_a_meter_is_lost_that_read({"main": lambda kw: kw * gain}, loads_kw)
+    feeder.set_load(1050.0)
+    feeder.is_stalled[:] = True
+    feeder.run(60)
+    assert overload_alarm(feeder.status.constraints[0])
+
+
+@still_open("at one load, an offset in the lost meter can't be told from a low gain in the other")
+def test_an_offset_that_was_seen_at_only_one_load_is_not_multiplied():
+    feeder = after_a_meter_is_lost_that_read({"second": lambda kw: kw + 250}, (250,))
+    feeder.set_load(700.0)
+    feeder.run(200)
+    assert not overload_alarm(feeder.status.constraints[0])

@@ -10,4 +10,6 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_lost_and_late_met
 
 **Cost.** If the meter that is left does read a part of the draw, and the load has risen since the other was lost, an overload by load alone gets less discharge, or none. It is still told.
 
-**Still open.** The recorded mean and the alarms go by the ratio, since a true overload must not be missed. So they can be false, and a new owner asks for discharge to make up for that mean.
+**The alarm.** The recorded mean and the alarms still went by the ratio, so they were false, and a new owner asked for discharge to make up for that mean. Now a difference that stays the same while the load moves by 4% of the cap, where a ratio would not, is kept as an offset. A ratio that gives over twice the cap only stops charging, as a meter that read so much would be set aside. Meters that read 20 to 85% of the draw still get the alarm at a true 105%.
+
+**Still open.** If the load did not move while they differed, an offset in the lost meter and a low gain in the other give the same readings. The ratio then stands, since a missed overload is worse.

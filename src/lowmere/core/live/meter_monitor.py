@@ -8,7 +8,8 @@ steers by the highest of the meters that report, and releases awards only while 
     higher                             far over the cap, while another is not  nor this
     lower                              it is mostly under another              it counts, but raises an alarm
 
-If two differ and one then loses its link, the other may be the faulty one. So their difference stands.
+If two differ and one then loses its link, the other may be the faulty one. So their difference stands:
+as an offset if it stayed the same while the load moved, and otherwise as a ratio.
 """
 
 import math
@@ -43,6 +44,7 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
     left_behind_s: float = math.inf  # when another first spanned METER_MISMATCH while it held still
     is_higher: bool = False
     # By other meter that it differed from when they were last compared: its own reading then, and that one's.
+    # An offset is kept as the readings at 0, which have no ratio.
     differences: dict[str, tuple[float, float]] = {}
 
     def __post_init__(self) -> None:
@@ -56,6 +58,7 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
+        self._first_differences = dict(self.differences)  # the earliest that were as far apart as those
 
     def note_impossible(self, now_s: float) -> None:
         """Note a reading that no feeder of this size can draw. It counts as no reading."""
@@ -115,11 +118,27 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
         if not (own_kw and other_kw):
             return
         both_kw = median(own_kw), median(other_kw)
-        if not is_under(min(both_kw), max(both_kw), scale_kw):
+        if _agree(*both_kw, scale_kw):
             if abs(both_kw[0]) >= SMALL_DRAW * scale_kw:
                 self.differences.pop(other_id, None)
+                self._first_differences.pop(other_id, None)
         elif max(self.under, other.under) > MOSTLY or other.is_higher:
-            self.differences[other_id] = both_kw
+            self.differences[other_id] = self._as_offset_or_ratio(other_id, both_kw, scale_kw)
+
+    def _as_offset_or_ratio(
+        self, other_id: str, both_kw: tuple[float, float], scale_kw: float
+    ) -> tuple[float, float]:
+        """Two readings that differ, as `differences` keeps them. A ratio would multiply an offset."""
+        (own_kw, other_kw), first = both_kw, self._first_differences
+        own_then_kw, other_then_kw = first.setdefault(other_id, both_kw)
+        if not _agree(own_kw + other_then_kw - own_then_kw, other_kw, scale_kw):
+            first[other_id] = both_kw
+        elif abs(own_kw - own_then_kw) > METER_MISMATCH * scale_kw and not (
+            own_then_kw and _agree(own_kw * other_then_kw / own_then_kw, other_kw, scale_kw)
+        ):
+            first[other_id] = 0.0, other_then_kw - own_then_kw
+            return 0.0, other_kw - own_kw
+        return both_kw
 
     def implied_kw(self, other_id: str, scale_kw: float) -> tuple[float, float]:
         """What a meter that it differed from would read now: by their ratio, and by their difference."""
@@ -137,6 +156,7 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
         """Forget what other meters showed about this one, since one of them has been revoked."""
         self._spans_kw, self.left_behind_s = {}, math.inf
         self.under, self.is_higher, self.differences = 0.0, False, {}
+        self._first_differences = {}
 
     def is_fresh(self, now_s: float) -> bool:
         """Whether its own readings show no fault."""
@@ -181,3 +201,7 @@ class FeederMeterMonitor(Struct, dict=True, omit_defaults=True, eq=False):
 def is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
     """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
     return other_kw - kw > METER_MISMATCH * max(abs(kw), abs(other_kw)) + METER_ERROR * scale_kw
+
+
+def _agree(kw: float, other_kw: float, scale_kw: float) -> bool:
+    return not is_under(min(kw, other_kw), max(kw, other_kw), scale_kw)

@@ -23,6 +23,7 @@ from lowmere.core.live.meter_monitor import (
     IMPOSSIBLE,
     LATE_S,
     METER_ERROR,
+    MOST_DRAW,
     SILENT_S,
     FeederMeterMonitor,
     MeterFault,
@@ -221,6 +222,8 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         unreserved_kw = 0.0
         if reading.unconfirmed_kw is not None:
             doubt = "the only meter that reports differed from another"
+            if is_import and kw > MOST_DRAW * max(self._usual_cap_kw, reading.unconfirmed_kw):
+                kw -= reading.guessed_kw  # A meter that read so much would be set aside as "higher".
             if bounds.most > constraint.side * reading.unconfirmed_kw:  # Their difference may have grown.
                 unreserved_kw = max(constraint.possible.most - bounds.most, 0.0)
                 bounds = bounds.widened(0.0, unreserved_kw)
