@@ -29,6 +29,7 @@ from tests.drivers.faulty_devices import Curtailed, Gateway, SunSpec
 from tests.drivers.test_faults import DEVICES, listed_for
 from tests.farm.rig import KEY, NOW, SITE, Rig, flat
 from tests.farm.test_signal import award
+from tests.limits.coop import FEEDER, Coop, steady_kw
 from tests.open_bugs import still_open
 
 pytestmark = pytest.mark.slow
@@ -44,7 +45,7 @@ INVERTERS = {
 }
 LATER_LIMIT_KW = 10.0
 NO_FIRM_CAP = still_open("its switch has no timer, and an unattended charge could pass an unannounced cut")
-SHARE_OF_NOTHING = still_open("its fallback is a share of 0 under any cap that no round has dealt out")
+SHARE_OF_NOTHING = still_open("its fallback is a share of 0 under any cap that the shares don't fit")
 
 
 async def booted(kind, site, folder, patch, passed=None):
@@ -222,11 +223,35 @@ async def awarded_with_no_firm_cap(name, folder, patch, passed=None):
     return device
 
 
-@pytest.mark.parametrize("name", ["704", pytest.param("123", marks=SHARE_OF_NOTHING)])
-async def test_a_later_cap_that_no_farm_could_reach_takes_no_solar(name, tmp_path, monkeypatch):
-    device = await booted(INVERTERS[name], SITE, tmp_path, monkeypatch)
-    device.percent, device.load_kw, device.rig.export_share = 100, 5.0, 1.0  # of a cap of 900 kW
-    device.rig.publish()
-    revise(device.rig, export_caps=((NOW + 200, NOW + 204, 800.0),))
+async def under_a_later_cap(name, cap_kw, folder, patch):
+    """A real round deals a cap of 20,000 kW to 40 farms, whose connections add up to 16,000."""
+    coop = Coop(replace(FEEDER, export_cap_kw=20_000.0), steady_kw(), steady_kw(80.0)).run(hours=2)
+    dealt = replace(coop.held[0][1], issued=NOW)
+    device = await booted(INVERTERS[name], SITE, folder, patch)
+    device.percent, device.load_kw = 100, 5.0
+    device.rig.open(1)
+    outcome = Outcome("feeder", 1, NOW * 900, 3600, 1, STARTING_POLICY, dealt)
+    device.rig.program.round_client.hear(sign(outcome, KEY))
+    revise(device.rig, export_caps=((NOW + 200, NOW + 204, cap_kw),))
     await run(device, 30)
+    return device
+
+
+@pytest.mark.parametrize("name", INVERTERS)
+async def test_a_later_cap_that_no_farm_could_reach_takes_no_solar(name, tmp_path, monkeypatch):
+    device = await under_a_later_cap(name, 17_000.0, tmp_path, monkeypatch)
     assert device.solar_kw == pytest.approx(device.sun_kw, abs=1)
+
+
+@pytest.mark.parametrize("name", INVERTERS)
+async def test_a_later_cap_that_the_shares_dont_fit_is_kept_if_the_computer_fails(
+    name, tmp_path, monkeypatch
+):
+    device = await under_a_later_cap(name, 1000.0, tmp_path, monkeypatch)
+    device.rig.time_s += COMMAND_TIMEOUT_S
+    assert device.solar_kw < 1
+
+
+@pytest.mark.parametrize("name", ["704", pytest.param("123", marks=SHARE_OF_NOTHING)])
+async def test_a_later_cap_of_half_the_shares_leaves_some_solar(name, tmp_path, monkeypatch):
+    assert (await under_a_later_cap(name, 8000.0, tmp_path, monkeypatch)).solar_kw > 5

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.core.grid.site import DAY, Branch
 from lowmere.core.limits.branch_parts import Links, unheld_alarms
+from lowmere.core.limits.export import SHARED
 from lowmere.core.limits.needed_solar import needed_solar_alarms
 from lowmere.core.limits.state import load_state
 from lowmere.core.protocol.caps import TemporaryCap
@@ -104,3 +105,11 @@ def test_an_inverter_that_falls_back_keeps_the_solar_that_its_sites_limit_on_imp
     coop.caps = [TemporaryCap(START, START + DAY, 20.0, 0, site_id="00")]
     share = load_state(coop.run(hours=2).state).issued_export_shares["00"]
     assert max(400 * share, needed_kw(coop)) >= 80 - 20
+
+
+@pytest.mark.parametrize("cap_kw", [1000.0, 20_000.0])
+def test_farms_keep_their_shares_only_under_caps_that_all_held_shares_and_unlimited_farms_fit(cap_kw):
+    coop = TreeCoop(replace(FEEDER, export_cap_kw=cap_kw), steady_kw(), steady_kw(80.0))
+    coop.not_curtailing = {"02"}
+    shares = load_state(coop.run(hours=2).run(away=[5]).state).export_shares | {"02": 1.0}
+    assert coop.held[0][1].export_cap_kw == pytest.approx(min(400 * sum(shares.values()) / SHARED, cap_kw))

@@ -65,7 +65,7 @@ class SafetyLimits(CapLimits, frozen=True):
     branch_export_shares: tuple[tuple[str, float], ...] = ()  # in place of `export_share`, by branch
     lower_export_shares: tuple[tuple[float, bytes], ...] = ()  # each with the `site_tags` of its farms
     absorbs: float = ABSORBS  # for the next round's `Bids`
-    export_cap_kw: float | None = None  # that the shares were dealt from
+    export_cap_kw: float | None = None  # the lowest that all shares fit, with the sites that can't curtail
     # For the feeder, under "", and by branch: the share that its import cap needs of its farms, by slot.
     needed_export_shares: tuple[tuple[str, bytes], ...] = ()
     # In place of that, where the export shares suffice: the part of each that is needed.

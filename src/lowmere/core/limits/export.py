@@ -104,12 +104,15 @@ def with_export_shares(
     issued *= _part(shared_kw - kept @ size_kw + ROUNDING * shared_kw, (issued - kept).clip(0) @ size_kw)
     if state.export_cap_kw is None or feeder.export_cap_kw < state.export_cap_kw:
         held = kept  # Checked farms have heard of the lower cap, and given up their shares.
+    held = np.maximum(held, issued)
+    # Farms give up their shares only under a cap that those don't fit, so one that none can reach costs none.
+    spare_kw = max(shared_kw - float(held @ size_kw), 0.0)
     return replace(
         state,
-        export_cap_kw=feeder.export_cap_kw,
+        export_cap_kw=max(feeder.export_cap_kw - spare_kw / SHARED, 0.0),
         held_needs=dict(_held_needs(feeder, state, checked)),
         issued_export_shares=dict(zip(ids, issued.tolist(), strict=True)),
-        export_shares=dict(zip(ids, np.maximum(held, issued).tolist(), strict=True)),
+        export_shares=dict(zip(ids, held.tolist(), strict=True)),
     )
 
 
@@ -137,7 +140,7 @@ def with_issued_shares(limit: SafetyLimits, feeder: Feeder, state: CheckState) -
         export_share=highest.pop(""),
         branch_export_shares=tuple(highest.items()),
         lower_export_shares=tuple((share, site_tags(ids)) for share, ids in lower.items()),
-        export_cap_kw=feeder.export_cap_kw,
+        export_cap_kw=state.export_cap_kw,
         needed_export_shares=tuple(beyond_shares),
         needed_parts_of_shares=tuple(within_shares),
     )

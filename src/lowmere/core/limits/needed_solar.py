@@ -66,7 +66,7 @@ def needed_solar_alarms(feeder: Feeder, state: CheckState, outlook: RoundInputs)
         return
     now, by_farm, worst = outlook.now, outlook.limits_by_farm(), (0.5, "", "", 0.0, 0.0, 0)
     export_kw = {site.site_id: site.connection_kw[1] for site in feeder.installed_sites}
-    has_share = lowest_kw(outlook.export_caps or (), now, DAY) >= outlook.export_limit_kw
+    has_share = lowest_kw(outlook.export_caps or (), now, DAY) >= (state.export_cap_kw or 0.0)
     dark = _without_panels(state)
     for need in needs:
         needed_kw = -lowest_kw(need.spans, now, DAY)

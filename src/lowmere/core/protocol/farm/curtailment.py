@@ -59,7 +59,7 @@ def export_share(
 def _part_of_the_feeders(
     trust: Trust, heard: RoundInputs | None, heard_kw: float, can_curtail: bool, interval: int
 ) -> ExportShare | None:
-    """Its share is 0 under a cap that is lower than the outcome dealt out, as a temporary one is.
+    """Its share is 0 under a cap that the outcome's shares don't fit, as a temporary one may be.
 
     So it is if the share may have gone to others: if it has just booted, since the disk may be old, or has
     been checked since an outcome that it missed.

@@ -433,8 +433,8 @@ def _plan_inputs(
     if limit and limit.export_room:
         # Export that may be curtailed is worth less, so the plan keeps room to store it.
         room = unpack(limit.export_room)[slots_from(now)]
-        if outlook and outlook.export_caps and limit.export_cap_kw:
-            room *= (lowest_kw(outlook.export_caps, now, DAY) / limit.export_cap_kw).clip(max=1)
+        if outlook and outlook.export_caps and 0 < outlook.export_limit_kw < math.inf:
+            room *= (lowest_kw(outlook.export_caps, now, DAY) / outlook.export_limit_kw).clip(max=1)
         kept = np.interp(room, SUNNY, (0, 1))
         kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
