@@ -1,4 +1,4 @@
-"""A wish that makes no bid, and a reason that leaves the farmer guessing."""
+"""A wish that makes no bid, a move that is never heard of, and a reason that leaves the farmer guessing."""
 
 import pytest
 
@@ -34,3 +34,12 @@ async def test_a_battery_that_is_to_keep_full_bids_for_room_that_has_a_price(tmp
 @still_open("the limit on the farm's mean draw does not carry its cause")
 def test_a_discharge_for_a_limit_names_that_limit():
     assert "the limit that now applies" not in reason(in_fallback())
+
+
+@still_open("a farm that is cut off sees the same whether it has been moved or not")
+async def test_a_farm_that_was_moved_while_cut_off_takes_no_allowance_from_its_old_feeder(tmp_path):
+    await (rig := Rig(tmp_path)).boot()
+    rig.publish()
+    rig.time_s += 3600  # It is rewired and listed on a full feeder, and no replica reaches it.
+    await rig.run(30)
+    assert rig.battery_kw <= 0

@@ -35,6 +35,11 @@ class Registered(Message, frozen=True):
     """The keys in the registers of a worker's feeders. A relay lets no other key crowd them out."""
 
     digests: bytes  # `key_digest` of each, sorted and joined
+    feeders: bytes | None = None  # `feeder_digest` of every feeder in the store, joined; None if not known
+
+    def lacks_feeder(self, feeder_id: str) -> bool:
+        """Whether the worker has read the list of feeders, and this is not on it."""
+        return self.feeders is not None and feeder_digest(feeder_id) not in self.feeders
 
     def __contains__(self, digest: bytes) -> bool:
         starts = range(0, len(self.digests), len(digest))
@@ -157,6 +162,11 @@ def is_urgent(message: LinkMessage) -> bool:
     if isinstance(message, ForOwner):
         return all(isinstance(each, TickFromRelay) for each in message.messages)
     return isinstance(message, _Urgent)
+
+
+def feeder_digest(feeder_id: str) -> bytes:
+    """A short name for a feeder."""
+    return key_digest(feeder_id, b"")[:4]
 
 
 def key_digest(site_id: str, fingerprint: bytes) -> bytes:

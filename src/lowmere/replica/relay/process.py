@@ -58,6 +58,7 @@ LOADING_BEATS = 120  # or while a worker is loading their feeder, since no other
 PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
 PING_BYTES, PINGS_PART = 400, 0.1  # with its answer and all headers; and the most of a narrow link for them
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
+_FEEDER_REMOVED = frame(Rejected(0, "unknown", "this farm's feeder has been removed", is_shut_out=True))
 
 
 class _WorkersLog(RateLimitedLog):
@@ -282,8 +283,15 @@ class Relay:
 
     def _send_away(self, farm: Client) -> None:
         self._tell_own_worker(wire.SentAway(farm.socket.site_id, farm.socket.fingerprint))
-        farm.socket.write(_TRY_ANOTHER)
+        farm.socket.write(_FEEDER_REMOVED if farm.feeder and self._is_removed(farm.feeder) else _TRY_ANOTHER)
         self._hang_up(farm)
+
+    def _is_removed(self, feeder: RelayedFeeder) -> bool:
+        """Whether the store lacks it. Its farms may be on another now, and must give up its allowance."""
+        if feeder.owner or self._is_store_stalled():
+            return False
+        lists = [each.registered for each in self._workers.values() if each.registered.feeders is not None]
+        return bool(lists) and all(each.lacks_feeder(feeder.feeder_id) for each in lists)
 
     def _is_abandoned(self, feeder: RelayedFeeder) -> bool:
         """Whether its farms would do better elsewhere: no owner is to be expected, or ours is cut off too.
@@ -294,7 +302,7 @@ class Relay:
         if feeder.owner:
             return self._is_in_minority() and all(claim.has_missed_a_beat for claim in claims)
         beats = LOADING_BEATS if any(feeder.feeder_id in each.loading for each in claims) else OWNERLESS_BEATS
-        return self._is_in_minority() or feeder.ownerless_beats > beats
+        return self._is_in_minority() or feeder.ownerless_beats > beats or self._is_removed(feeder)
 
     def _is_store_stalled(self) -> bool:
         """Whether at most half of the linked workers stored their last heartbeats."""

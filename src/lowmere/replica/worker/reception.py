@@ -1,14 +1,15 @@
 """A worker's answers to a farm's first message, by the register: admission to a feeder, or a certificate."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
+from msgspec.structs import replace
 
 from lowmere.core.protocol.messages import HealthReport, Hello, NewRoundInputs, Rejected, Renew, Renewed
 from lowmere.errors import UserError
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.gateway import frame
-from lowmere.replica.link.messages import Registered, key_digest
+from lowmere.replica.link.messages import Registered, feeder_digest, key_digest
 from lowmere.replica.link.peer import Peer, ShareHolder
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.roster_sync import is_shut_out, key_refusal, refusal
@@ -55,10 +56,14 @@ class RegisteredKeys:
 
     def __init__(self) -> None:
         self._edition: list[tuple[str, tuple[int, int]]] = []
+        self._sizes: Mapping[str, int] | None = None
         self._registered = Registered(b"")
 
-    def of(self, owners: Iterable[Owner]) -> Registered:
-        """The keys that these owners would admit, among those that their registers name."""
+    def of(self, owners: Iterable[Owner], sizes: Mapping[str, int] | None) -> Registered:
+        """The keys that these owners would admit, and the feeders in `sizes`, if those have been read."""
+        if sizes is not None and sizes != self._sizes:
+            feeders = b"".join(map(feeder_digest, sizes))
+            self._sizes, self._registered = sizes, replace(self._registered, feeders=feeders)
         registers = [register for owner in owners if (register := owner.roster_sync.register)]
         edition = [(register.feeder.feeder_id, register.revisions) for register in registers]
         if edition != self._edition:
@@ -68,7 +73,8 @@ class RegisteredKeys:
                 for site_id, enrolment in register.enrolments.items()
                 if enrolment.key and not is_shut_out(register, site_id)
             )
-            self._edition, self._registered = edition, Registered(b"".join(sorted(digests)))
+            self._edition = edition
+            self._registered = replace(self._registered, digests=b"".join(sorted(digests)))
         return self._registered
 
 
