@@ -92,7 +92,7 @@ class Profiled(OnModbus):
             return self._obey(steps[address])
         figures = (profile.grid, self.demand_kw + self.battery_kw), (profile.battery, self.battery_kw)
         if profile.grid_status and profile.grid_status.address == address:
-            return [1]
+            return [0 if profile.grid_status.fault_bits else 1]
         for readings, value in *figures, (profile.stored, self.percent):
             phases = [each for each in readings if each.scale == readings[0].scale]
             for phase in (each for each in phases if each.address == address):

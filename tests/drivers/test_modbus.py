@@ -486,3 +486,16 @@ def test_a_change_to_a_marked_line_of_a_farms_own_profile_needs_a_new_check(tmp_
     assert read_pass(path)
     profile.write_text(profile.read_text().replace("sound = 1", "sound = 0"))
     assert not read_pass(path)
+
+
+@pytest.mark.parametrize(
+    ("events", "is_sound"), [(0, True), (0x10, True), (0xFFFF, True), (4, False), (0x80, False)]
+)
+async def test_a_solaredge_gives_no_grid_figure_while_its_meter_flags_a_lost_phase_or_sensor(
+    events, is_sound
+):
+    values = {40206: [*words(-900, "INT16"), 0, 0, 0, 1], 40294: [events]}
+    with Registers({(1, HOLDING, address): held for address, held in values.items()}) as device:
+        table = {"kind": "modbus", "profile": "solaredge-storedge", "host": LOOPBACK, "port": device.port}
+        async with opened(table) as driver:
+            assert math.isfinite((await driver.read()).grid_kw) == is_sound

@@ -346,3 +346,17 @@ async def test_a_connection_that_fails_in_any_way_is_made_again(farm):
         await connection.ask(break_it)
     assert await connection.read(BATTERY, 40_000, 2) == [0x5375, 0x6E53]
     connection.close()
+
+
+@pytest.mark.parametrize("meter", [201, 203, 213])
+@pytest.mark.parametrize(
+    ("events", "hertz", "trouble"),
+    [(0, 50, ""), (1 << 4, 50, ""), (1 << 2, 50, "lost phase"), (1 << 7, 50, "sensor"), (0, 0, "0 Hz")],
+)
+async def test_a_meter_gives_no_figure_while_its_own_status_shows_a_fault(meter, events, hertz, trouble):
+    with SunSpecFarm(meter=meter) as farm:
+        farm.demand_kw, model = 0.0, farm.chains[METER][meter]
+        model.set_dict({"Evt": events, "Hz": hertz} | ({"Hz_SF": 0} if meter < 210 else {}))
+        async with opened(farm.driver_table) as driver:
+            sample = await driver.read()
+    assert math.isnan(sample.grid_kw) == bool(trouble) == bool(sample.trouble) and trouble in sample.trouble

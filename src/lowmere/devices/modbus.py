@@ -5,12 +5,22 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Literal
 
 from pymodbus.client import AsyncModbusTcpClient
 from pymodbus.pdu import ModbusPdu, PDUexception
 
-from lowmere.devices.sunspec import COMMON, INVERTER_STATE, INVERTER_W, METER_W, Point
+from lowmere.devices.sunspec import (
+    COMMON,
+    INVERTER_STATE,
+    INVERTER_W,
+    METER_EVENTS,
+    METER_FAULTS,
+    METER_HZ,
+    METER_W,
+    Point,
+)
 
 TIMEOUT_S = 2.0
 _BASES: tuple[int, ...] = (40_000, 0, 50_000)
@@ -236,6 +246,20 @@ class Meter(Device):
     def __init__(self, connection: ModbusClient, unit: int, index: int | None) -> None:
         super().__init__("meter", connection, unit)
         self._index = index
+
+    async def require_sound(self, watts: float) -> None:
+        """Raise OSError if the meter's own status shows that the power just measured is not the site's."""
+        for model_id in (each for each in METER_W if each in self._models):
+            hertz, events = METER_HZ[model_id], METER_EVENTS[model_id]
+            # An inverter that has lost its meter may fill that model with zeros.
+            if not watts and hertz.value(await self.model(model_id, hertz)) == 0:
+                raise OSError("reads 0 W at 0 Hz, as if the inverter had lost it")
+            if len(addresses := self._models[model_id]) >= events.end:
+                with suppress(Refused):  # One request can't reach from a float model's id to its events.
+                    bits = events._replace(offset=0).value(await self._read(addresses[events.offset], 2))
+                    for bit, fault in METER_FAULTS.items():
+                        if bits > 0 and int(bits) >> bit & 1:
+                            raise OSError(f"reports {fault}")
 
     def _own_models(self, chain: list[tuple[int, range]]) -> dict[int, range]:
         devices: list[dict[int, range]] = [{}]  # One meter may have both an integer and a float model.

@@ -68,6 +68,15 @@ METER_W = {
     **dict.fromkeys((201, 202, 203, 204), Point("W", 18, INT16, 22)),
     **dict.fromkeys((211, 212, 213, 214), Point("W", 28, FLOAT32)),
 }
+METER_HZ = {
+    **dict.fromkeys((201, 202, 203, 204), Point("Hz", 16, INT16, 17)),
+    **dict.fromkeys((211, 212, 213, 214), Point("Hz", 26, FLOAT32)),
+}
+METER_EVENTS = {
+    **dict.fromkeys((201, 202, 203, 204), Point("Evt", 105, UINT32)),
+    **dict.fromkeys((211, 212, 213, 214), Point("Evt", 124, UINT32)),
+}
+METER_FAULTS = {2: "a lost phase", 7: "a missing sensor"}  # by bit of `Evt`. Either hides some of the power.
 INVERTER_W = {  # generation is positive
     701: Point("W", 10, INT16, 116),
     **dict.fromkeys((101, 102, 103), Point("W", 14, INT16, 15)),

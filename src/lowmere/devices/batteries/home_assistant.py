@@ -13,8 +13,10 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
+from lowmere.core.control.battery_response import TOLERANCE
 from lowmere.core.control.meter_validator import LAG_S
 from lowmere.core.grid.samples import DeviceSample
+from lowmere.core.grid.site import MAX_RESPONSE_S
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.config import NoSolar, RatedKw, Sign
 from lowmere.devices.home_assistant import Entity, EntityId, HomeAssistant, Server
@@ -24,6 +26,7 @@ from lowmere.runtime.config import BadConfig
 COMMAND_EVENT = "lowmere_command"
 POWER_STALE_S = LAG_S  # at most, for the grid: an older figure could hide a load over the connection
 _LOOKS, _LOOK_GAP_S = 20, 0.05  # An automation may take a moment to start.
+_SHOWN_WITHIN_S = 2 * MAX_RESPONSE_S  # for the slowest battery to take a value, and an integration to poll it
 _FINE_STEP = 0.002  # of a number's range
 _THIS_COMPUTER = ("localhost", "127.0.0.1", "::1")
 _UNGUARDED = "nothing would end a command, so none is given"
@@ -107,6 +110,9 @@ class HomeAssistantDriver:
         self._config, self._battery_kwh = config, farm.site.battery.kwh
         self._home = HomeAssistant(config, "driver", farm.folder)
         self._commanded, self.can_curtail = False, config.solar_limit is not None
+        self._clock = farm.clock
+        self._set_to: dict[str, float] = {}  # the last value of each number
+        self._stale: dict[str, tuple[str, float]] = {}  # a state beyond that, and since when it has shown
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -135,6 +141,7 @@ class HomeAssistantDriver:
         self._commanded, setpoint = True, self._config.setpoint
         number = await self._arm(setpoint.entity, self._config.watchdog, hold_s, 0.0)
         value = setpoint.sign * battery_kw * PER_KILO[_unit(setpoint, number, _POWER_UNITS)]
+        self._require_last_value(setpoint.entity, number)
         await self._set(setpoint.entity, _settable(value, setpoint.entity, number))
 
     async def stop_battery(self) -> None:
@@ -171,6 +178,7 @@ class HomeAssistantDriver:
             for kw in (limit_kw, fallback_kw)
         )
         try:
+            self._require_last_value(limit.entity, number)
             await self._arm(limit.entity, limit.watchdog, hold_s, fallback)
         except OSError:
             await self._set(limit.entity, min(value, fallback))
@@ -202,6 +210,20 @@ class HomeAssistantDriver:
 
     async def _set(self, entity_id: str, value: float) -> None:
         await self._home.call("set_value", entity_id, value=value)
+        self._set_to[entity_id] = value
+
+    def _require_last_value(self, entity_id: str, number: Entity) -> None:
+        """Raise OSError if a number has long been stuck beyond what it was set to. A device may clip it."""
+        wanted, now_s = self._set_to.get(entity_id, math.nan), self._clock.uptime_s()
+        state, since_s = self._stale.pop(entity_id, ("", now_s))
+        slack = max(_step(number) or 0.0, TOLERANCE * max(abs(number.min or 0.0), abs(number.max or 0.0)))
+        with suppress(ValueError):  # Its state may be "unknown".
+            if math.isnan(wanted) or min(wanted, 0) - slack <= float(number.state) <= max(wanted, 0) + slack:
+                return
+            since_s = since_s if state == number.state else now_s
+            self._stale[entity_id] = number.state, since_s
+            if now_s - since_s > _SHOWN_WITHIN_S:
+                raise OSError(f"{entity_id} stays at {number.state}, though it was set to {wanted:g}")
 
 
 def _usable(entity_id: str, found: dict[str, Entity]) -> Entity:

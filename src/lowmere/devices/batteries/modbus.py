@@ -237,8 +237,10 @@ class ModbusDriver:
             except OSError as error:
                 if status.is_at_any_unit and isinstance(error, Refused | Busy):
                     continue
+                if status.fault_bits and isinstance(error, Refused | NoValue):  # It has no event flags.
+                    return ""
                 return str(self._explained(status, error))
-            if status.sound in (None, value):
+            if status.sound in (None, value) and not int(value) & status.fault_bits:
                 self._meter_unit = unit
                 return ""
             why = f"has lost its grid meter: address {status.address} holds {value:g}"

@@ -63,6 +63,7 @@ class MeterStatus(Register, frozen=True):
     """A holding register that shows whether the device still has its grid meter."""
 
     sound: float | None = None  # its value while it has; by default, any value
+    fault_bits: Annotated[int, Meta(ge=0)] = 0  # a mask of event flags, of which any shows a fault
     is_at_any_unit: bool = False  # The meter is a unit of its own, whose number differs between sites.
 
 

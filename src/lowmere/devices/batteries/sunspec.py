@@ -147,6 +147,11 @@ class SunSpecDriver:
             else:
                 charging_w = -await measure(self._battery, models.BATTERY_DC_W)
             percent = await measure(self._battery, models.STORED_PERCENT)
+            if not math.isnan(grid_w):
+                try:
+                    await self._meter.require_sound(grid_w)
+                except OSError as error:
+                    grid_w, troubles[self._meter] = math.nan, f"{self._meter.name} {error}"
         if math.isnan(kwh := stored_kwh(percent, "%", self._battery_kwh)) and not math.isnan(percent):
             troubles[self._battery] = f"{self._battery.name} says it is {percent:g}% full"
         solar_kw = 0.0 if self._config.solar == "none" else solar_w / 1e3

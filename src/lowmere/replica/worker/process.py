@@ -217,7 +217,7 @@ class Worker:
         finally:
             self._has_missed_a_beat = self._view_turn < self._turns
             self._shed()
-            self.relays.register(self._registered.of(self.owners(), self._view and self._view.sizes))
+            self.relays.register(self._registered.of(self.owners(), self._view.sizes if self._view else None))
             self._claim()
             self._meters.follow(self._view)
             self._news.set()
