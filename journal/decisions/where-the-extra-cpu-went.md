@@ -1,6 +1,6 @@
 # Where the extra CPU between rounds went, and how much was won back
 
-Date: 2027-01-10. Area: store. Test: `tests/store/test_posting.py`.
+Date: 2027-01-10. Area: store. Test: `tests/store/test_http2.py`.
 
 **Problem.** Beside 7c100eed, a simulated hour of 900 farms took 27% more CPU on farms, and 40% more on replicas. The cause was unknown. The round missed its targets too.
 

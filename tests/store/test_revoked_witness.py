@@ -1,9 +1,8 @@
 """A revoked replica's member stays in etcd until its replacement runs, and its thief may answer there."""
 
-import contextlib
+import json
 
 import pytest
-from aiohttp import web
 from msgspec.structs import replace
 
 from lowmere.core.protocol.settings import Settings
@@ -13,29 +12,18 @@ from lowmere.replica.config import read_replica_config
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, Get, StoreUnavailable
 from tests.hostile.api import FEEDER
+from tests.store.fake_etcd import fake_etcd, message
 
-NOTHING = '{"header": {}, "succeeded": true, "responses": [{"response_range": {}}]}'
-
-
-@contextlib.asynccontextmanager
-async def answering(member, answer):
-    runner = web.ServerRunner(web.Server(answer))
-    await runner.setup()
-    try:
-        await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=member.tls.server()).start()
-        yield f"https://127.0.0.1:{runner.addresses[0][1]}"
-    finally:
-        await runner.cleanup()
+NOTHING = message("TxnReply", succeeded=True, responses=[{"response_range": {}}])
 
 
-async def read_with_a_witness(folder, is_revoked: bool, status: int, body: str):
-    async def as_witness(_):
-        return web.Response(status=status, text=body, headers={"Location": f"{own_url}/v3/kv/txn"})
+async def read_with_a_witness(folder, is_revoked: bool, status: int, body: bytes):
+    async def as_witness(request):
+        request.answer(body, status, ("location", f"{own_url}{request.headers[':path']}"))
 
     async def as_own(request):
-        members = [{"ID": 0}, {"ID": 1, "clientURLs": [url]}]
-        listed = web.json_response({"header": {}, "members": members})
-        return listed if request.path.endswith("list") else web.Response(text=NOTHING)
+        listed = {"header": {}, "members": [{"ID": 0}, {"ID": 1, "clientURLs": [url]}]}
+        request.answer(json.dumps(listed).encode() if request.headers[":path"].endswith("list") else NOTHING)
 
     with cluster_folders(folder, CoopKeys.create(), Bootstrap(Settings(0.0), (FEEDER,)), "abc") as configs:
         own, other, _ = (read_replica_config(each).member for each in configs.values())
@@ -43,7 +31,10 @@ async def read_with_a_witness(folder, is_revoked: bool, status: int, body: str):
     if is_revoked:
         rest = tuple(each for each in kept.replicas.replicas if each.name != other.name)
         kept.replicas = replace(kept.replicas, replicas=rest)
-    async with answering(other, as_witness) as url, answering(own, as_own) as own_url:
+    async with (
+        fake_etcd(as_witness, other.tls.server()) as url,
+        fake_etcd(as_own, own.tls.server()) as own_url,
+    ):
         client = Client(own_url, own.tls.client(), 0.5 if is_revoked else 600, kept)
         try:
             return await client.read(Get("k"))
@@ -56,7 +47,7 @@ async def test_a_listed_replica_confirms_a_read(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("status", "body"), [(200, NOTHING), (200, "rubbish"), (400, '{"code": 3, "message": ""}'), (307, "")]
+    ("status", "body"), [(200, NOTHING), (200, b"rubbish"), (400, b'{"code": 3, "message": ""}'), (307, b"")]
 )
 async def test_whatever_a_revoked_one_answers_it_counts_as_down(tmp_path, status, body):
     with pytest.raises(StoreUnavailable):

@@ -14,6 +14,7 @@ from lowmere.runtime.pki.keyed_response import KeyedResponse
 from lowmere.runtime.pki.tls import TlsFiles
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.etcd.status import SupervisorClient
+from tests.store.fake_etcd import converse
 
 DEADLINE_S = 0.2
 
@@ -26,12 +27,20 @@ class SlowToShakeHands(asyncio.Protocol):
         transport.pause_reading()
         self._tasks.append(asyncio.create_task(self._serve(transport)))
 
+    async def _answer(self, request) -> None:
+        self._requests.append(f"{request.headers[':path']} ".encode())
+        request.answer(b"{}")
+
     async def _serve(self, transport) -> None:
         with contextlib.closing(transport), contextlib.suppress(OSError, EOFError):
             await asyncio.sleep(3 * DEADLINE_S)
             protocol = asyncio.StreamReaderProtocol(reader := asyncio.StreamReader())
             loop = asyncio.get_running_loop()
-            secure = await loop.start_tls(transport, protocol, self._tls.server(), server_side=True)
+            (tls := self._tls.server()).set_alpn_protocols(["h2", "http/1.1"])
+            secure = await loop.start_tls(transport, protocol, tls, server_side=True)
+            if secure.get_extra_info("ssl_object").selected_alpn_protocol() == "h2":
+                await converse(reader, secure, self._answer)
+                return
             while secure:
                 self._requests.append(await reader.readuntil(b"\r\n\r\n"))
                 secure.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")

@@ -5,37 +5,33 @@ import signal
 import ssl
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, under
 from tests.store.cluster import answered, started_cluster
+from tests.store.fake_etcd import fake_etcd, message
 
-CREATED = b'{"result":{"header":{},"created":true}}\n'
-CANCELLED = b'{"result":{"header":{},"canceled":true,"compact_revision":"9"}}\n'
+CREATED = message("WatchReply", created=True)
+CANCELLED = message("WatchReply", canceled=True)
 LIMIT_S = 120
 
 
 @pytest.mark.parametrize(
     "parts",
-    [[CREATED + CANCELLED], [CREATED, CANCELLED[:30], CANCELLED[30:]], [CREATED, b'{"error":{"code":14}}\n']],
+    [[CREATED + CANCELLED], [CREATED, CANCELLED[:3], CANCELLED[3:]], [CREATED, None]],
     ids=["in one packet", "in two packets", "an error"],
 )
 async def test_a_watch_ends_at_a_cancellation_though_its_stream_stays_open(parts):
     heard = asyncio.Queue()
 
     async def stream(request):
-        await (response := web.StreamResponse()).prepare(request)
+        request.begin()
         for part in parts:
-            await response.write(part)
-            await (heard.get() if part.endswith(b"\n") else asyncio.sleep(0.1))
-        await asyncio.Event().wait()
+            request.write(part) if part else request.end(("grpc-status", "14"))
+            await (heard.get() if part == CREATED else asyncio.sleep(0.1))
 
-    app = web.Application()
-    app.router.add_post("/v3/watch", stream)
-    async with TestServer(app) as server:
-        client = Client(str(server.make_url("")), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-        with pytest.raises(StoreUnavailable, match="cancelled"):
+    async with fake_etcd(stream) as url:
+        client = Client(url, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        with pytest.raises(StoreUnavailable, match="cancelled" if all(parts) else "ended"):
             await asyncio.wait_for(client.watch(under("/a/"), lambda: heard.put_nowait(None)), LIMIT_S)
         await client.close()
 

@@ -1,4 +1,4 @@
-"""Transactions on one etcd member, through its JSON gateway.
+"""Transactions on one etcd member.
 
 There are no leases, and a watch only says when to look: safety rests on the conditions of each transaction.
 """
@@ -6,9 +6,9 @@ There are no leases, and a watch only says when to look: safety rests on the con
 import asyncio
 import ssl
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -16,21 +16,20 @@ from msgspec import Struct
 
 from lowmere.core.protocol.codec import Malformed, decode
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
+from lowmere.store import grpc
 from lowmere.store.batching import Batcher
-from lowmere.store.connector import PatientConnector
-from lowmere.store.posting import Poster
+from lowmere.store.http2 import Headers, Http2Pool, OnData
 from lowmere.store.replies import BadRequest as BadRequest
-from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, watch_result
+from lowmere.store.replies import Event, Pair, Response, TxnReply, WatchResult, failure_of
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
 from lowmere.store.witness import Request, Witnesses
 
 MAX_REQUEST_BYTES = 16 * 2**20
 MAX_OPERATIONS = MAX_REQUEST_BYTES  # in each branch of a transaction, so that only its bytes limit it
-CONNECTIONS_PER_MEMBER = 100
+CONNECTIONS_PER_MEMBER = 100  # so that a witness that hangs takes up none of another's
 DEADLINE_S = 1.0
 _CHECKSUM_BYTES = 4
-# Without the first, a member that knows of no leader holds a request instead of failing it.
-_HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+_GATEWAY = (":method", "POST"), ("content-type", "application/json"), ("grpc-metadata-hasleader", "true")
 
 Reply = TypeVar("Reply")
 T = TypeVar("T")
@@ -147,19 +146,7 @@ class Client:
         self._url, self._deadline_s = url, deadline_s or DEADLINE_S
         self._kept, self._reads_alone = kept, reads_alone
         self._witnesses, self._batcher = Witnesses(self.call), Batcher(self._send)
-        # New handshakes cost more than idle connections do, and etcd never closes one. A witness that hangs
-        # must not take up all of them.
-        connector = PatientConnector(
-            ssl=tls, keepalive_timeout=3600, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER
-        )
-        self._poster = Poster(connector, _HEADERS)
-        self._session = aiohttp.ClientSession(
-            connector=connector,
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            headers=_HEADERS,
-            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
-        )
+        self._pool = Http2Pool(tls, CONNECTIONS_PER_MEMBER)
 
     async def txn(
         self,
@@ -262,35 +249,40 @@ class Client:
         await self._watch(_span(span) | {"start_revision": after_revision and after_revision + 1}, on_result)
 
     async def _watch(self, request: dict[str, object], on_result: Callable[[WatchResult], None]) -> None:
-        if self._session.closed:
-            raise StoreUnavailable("the connection to etcd has been closed")
-        data = msgspec.json.encode({"create_request": request})
-        try:
-            async with self._session.post(f"{self._url}/v3/watch", data=data) as response:
-                unfinished = bytearray()  # A reply is one line, of any length.
-                async for data in response.content.iter_any():
-                    unfinished += data
-                    if b"\n" in data:
-                        *lines, unfinished = unfinished.split(b"\n")
-                        for line in lines:
-                            on_result(watch_result(line))
-        except (aiohttp.ClientError, OSError) as error:
-            raise StoreUnavailable(f"etcd can't be reached: {error}") from None
+        unread = bytearray()
+
+        def on_data(data: bytes) -> None:
+            unread.extend(data)
+            for result in grpc.WATCH.take_replies(unread, WatchResult):
+                if result.canceled:  # A member that catches up from a snapshot leaves the stream open.
+                    raise StoreUnavailable("etcd cancelled the watch")
+                on_result(result)
+
+        await self._ask(
+            grpc.WATCH.path, grpc.HEADERS, grpc.WATCH.encode({"create_request": request}), on_data
+        )
         raise StoreUnavailable("etcd ended the watch")
 
     async def stream(self, path: str, part_type: type[Reply], on_part: Callable[[Reply], object]) -> None:
         """Calls `on_part` with each part of a long reply. Raises StoreUnavailable unless all arrive."""
-        if self._session.closed:
-            raise StoreUnavailable("the connection to etcd has been closed")
-        timeout = aiohttp.ClientTimeout(sock_connect=self._deadline_s, sock_read=10 * self._deadline_s)
+        unread, silence_s = bytearray(), 10 * self._deadline_s
+
+        def on_data(data: bytes) -> None:
+            if not limit.expired():
+                limit.reschedule(asyncio.get_running_loop().time() + silence_s)
+            *lines, unread[:] = (unread + data).split(b"\n")
+            for line in lines:
+                if (part := msgspec.json.decode(line).get("result")) is None:
+                    raise StoreUnavailable(line[:200].decode(errors="replace"))
+                on_part(msgspec.convert(part, part_type, strict=False))
+
         try:
-            async with self._session.post(f"{self._url}/v3/{path}", data=b"{}", timeout=timeout) as response:
-                async for line in response.content:
-                    if (part := msgspec.json.decode(line).get("result")) is None:
-                        raise StoreUnavailable(line[:200].decode(errors="replace"))
-                    on_part(msgspec.convert(part, part_type, strict=False))
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            async with asyncio.timeout(silence_s) as limit:
+                await self._ask(f"v3/{path}", _GATEWAY, b"{}", on_data)
+        except (TimeoutError, msgspec.DecodeError) as error:
             raise StoreUnavailable(f"etcd's answer was cut short: {error}") from None
+        if unread:
+            raise StoreUnavailable(unread[:200].decode(errors="replace"))
 
     async def call(
         self,
@@ -300,43 +292,58 @@ class Client:
         deadline_s: float | None = None,
         url: str = "",
     ) -> Reply:
-        """The reply to any request to etcd's gateway, or another's. Raises StoreUnavailable or BadRequest."""
-        deadline_s, data = deadline_s or self._deadline_s, msgspec.json.encode(request)
-        if self._session.closed:
-            raise StoreUnavailable("the connection to etcd has been closed")
-        try:
-            async with asyncio.timeout(deadline_s):
-                address = f"{url or self._url}/v3/{path}"
-                status, body = await self._poster.post(address, data, partial(self._require_listed, url))
-        except TimeoutError:
-            raise StoreUnavailable(f"etcd did not answer within {deadline_s:g} s") from None
-        except (aiohttp.ClientError, OSError) as error:
-            raise StoreUnavailable(f"etcd can't be reached: {error}") from None
-        if status != 200:
+        """The reply to any request, as etcd's gateway names it. Raises StoreUnavailable or BadRequest.
+
+        `url` is another member's.
+        """
+        if method := grpc.METHODS.get(path):
+            headers, body = await self._fetch(
+                method.path, grpc.HEADERS, method.encode(request), deadline_s, url
+            )
+            grpc.require_success(headers)
+            if not (replies := method.take_replies(body, reply_type)):
+                raise StoreUnavailable("etcd's answer was cut short")
+            return cast(Reply, replies[0])
+        headers, body = await self._fetch(
+            f"v3/{path}", _GATEWAY, msgspec.json.encode(request), deadline_s, url
+        )
+        if headers.get(":status") != "200":
             raise _failure(body)
         # Not strict, because the gateway writes 64-bit numbers as strings.
         return msgspec.json.decode(body, type=reply_type, strict=False)
 
     async def metrics(self, deadline_s: float) -> bytes:
         """The member's metrics, in Prometheus's text format. Raises StoreUnavailable."""
-        if self._session.closed:
-            raise StoreUnavailable("the connection to etcd has been closed")
+        return bytes((await self._fetch("metrics", ((":method", "GET"),), b"", deadline_s))[1])
+
+    async def _fetch(
+        self, path: str, headers: Headers, data: bytes, deadline_s: float | None, url: str = ""
+    ) -> tuple[Mapping[str, str], bytearray]:
+        deadline_s, body = deadline_s or self._deadline_s, bytearray()
         try:
-            async with (
-                asyncio.timeout(deadline_s),
-                self._session.get(f"{self._url}/metrics", allow_redirects=False) as response,
-            ):
-                return await response.read()
+            async with asyncio.timeout(deadline_s):
+                return await self._ask(path, headers, data, body.extend, url), body
+        except TimeoutError:
+            raise StoreUnavailable(f"etcd did not answer within {deadline_s:g} s") from None
+
+    async def _ask(
+        self, path: str, headers: Headers, data: bytes, on_data: OnData, url: str = ""
+    ) -> Mapping[str, str]:
+        if self._pool.is_closed:
+            raise StoreUnavailable("the connection to etcd has been closed")
+        check_key = partial(self._require_listed, url) if url else None
+        try:
+            return await self._pool.send(f"{url or self._url}/{path}", headers, data, on_data, check_key)
         except (aiohttp.ClientError, OSError) as error:
-            raise StoreUnavailable(f"etcd gave no metrics: {str(error) or 'timed out'}") from None
+            raise StoreUnavailable(f"etcd can't be reached: {error}") from None
 
     def _require_listed(self, url: str, key: bytes) -> None:
-        if url and self._kept and not any(each.tls_key == key for each in self._kept.refresh().replicas):
+        if self._kept and not any(each.tls_key == key for each in self._kept.refresh().replicas):
             raise StoreUnavailable(f"{url} lacks its key in the replica list")
 
     async def close(self) -> None:
         """Closes the connections."""
-        await self._session.close()
+        await self._pool.close()
 
 
 class _Lease(Struct, rename={"id": "ID"}):
@@ -353,10 +360,6 @@ class _Error(Struct):
     message: str
 
 
-_INVALID_ARGUMENT = 3
-_TOO_LARGE = "larger than max"  # gRPC's own refusal, whose code etcd also uses for a full or busy store
-
-
 async def read_record(client: Client, key: str, kind: type[T], deadline_s: float | None = None) -> T | None:
     """A key's value, for records that can be made again: None if it is missing or can't be read."""
     try:
@@ -365,13 +368,12 @@ async def read_record(client: Client, key: str, kind: type[T], deadline_s: float
         return None
 
 
-def _failure(body: bytes) -> Exception:
+def _failure(body: bytearray) -> Exception:
     try:
         error = msgspec.json.decode(body, type=_Error)
     except msgspec.DecodeError:
         return StoreUnavailable(body[:200].decode(errors="replace"))
-    is_our_mistake = error.code == _INVALID_ARGUMENT or _TOO_LARGE in error.message
-    return (BadRequest if is_our_mistake else StoreUnavailable)(error.message)
+    return failure_of(error.code, error.message)
 
 
 def _compare(condition: Condition) -> dict[str, object]:

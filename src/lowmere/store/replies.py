@@ -1,9 +1,10 @@
-"""What etcd's JSON gateway answers. It leaves out every field that is zero, false or empty."""
-
-import contextlib
+"""What etcd answers. It leaves out every field that is zero, false or empty."""
 
 import msgspec
 from msgspec import Struct
+
+_INVALID_ARGUMENT = 3
+_TOO_LARGE = "larger than max"  # gRPC's own refusal, whose code etcd also uses for a full or busy store
 
 
 class StoreUnavailable(Exception):
@@ -16,7 +17,7 @@ class BadRequest(Exception):
     @property
     def is_too_large(self) -> bool:
         """Whether etcd, or gRPC before it, refused the request for its size."""
-        return "request is too large" in str(self) or "larger than max" in str(self)
+        return "request is too large" in str(self) or _TOO_LARGE in str(self)
 
 
 class Pair(Struct):
@@ -88,17 +89,7 @@ class WatchResult(Struct):
     events: list[Event] = []
 
 
-class _WatchReply(Struct):
-    result: WatchResult | None = None  # None in an error
-
-
-def watch_result(line: bytes | bytearray) -> WatchResult:
-    """The reply in one line of a watch's stream. Raises StoreUnavailable if it ends the watch.
-
-    A member that catches up from a snapshot cancels its watches, but leaves their streams open.
-    """
-    with contextlib.suppress(msgspec.DecodeError):
-        result = msgspec.json.decode(line, type=_WatchReply, strict=False).result
-        if result and not result.canceled:
-            return result
-    raise StoreUnavailable("etcd cancelled the watch")
+def failure_of(code: int, reason: str) -> Exception:
+    """The error for a call that etcd has refused with this gRPC code."""
+    is_our_mistake = code == _INVALID_ARGUMENT or _TOO_LARGE in reason
+    return (BadRequest if is_our_mistake else StoreUnavailable)(reason)
