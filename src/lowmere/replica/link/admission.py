@@ -18,8 +18,9 @@ from typing import Any, NoReturn
 
 from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
+from lowmere.runtime.pki.handshakes import handshake_backlog
 from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
-from lowmere.runtime.pki.tls_transport import accept_tls, handshake_backlog
+from lowmere.runtime.pki.tls_transport import accept_tls
 from lowmere.runtime.read_queue import ReadQueue
 from lowmere.runtime.resolver import RemoteResolver
 

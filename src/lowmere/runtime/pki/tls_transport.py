@@ -9,9 +9,9 @@ import contextlib
 import os
 import socket
 import ssl
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from lowmere.runtime.pki.handshakes import shake_hands
 from lowmere.runtime.read_queue import ReadQueue
 
 RECORD_BYTES = 2**14  # A read of this size leaves nothing inside OpenSSL, where no poll would show it.
@@ -19,9 +19,6 @@ RECORDS_PER_TURN = 16  # of the event loop, from one peer
 EAGER_RECORDS_PER_TURN = 1024
 CROWDED_BYTES = 2**16  # unsent, at which the protocol is asked to pause
 _MUST_WAIT = ssl.SSLWantReadError, ssl.SSLWantWriteError
-# OpenSSL lets go of Python's lock, so handshakes use a second core, and hold up no connected farm.
-_THREAD = ThreadPoolExecutor(1, "handshakes")
-_STEPS: set[Future[Any]] = set()
 
 
 async def accept_tls(
@@ -32,43 +29,10 @@ async def accept_tls(
     with accepted:
         accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         line = tls.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
-    step: Future[type[ssl.SSLError] | None] = Future()
-    step.set_result(ssl.SSLWantReadError)
-    try:
-        while wanted := step.result():
-            await _until_ready(line.fileno(), to_read=wanted is ssl.SSLWantReadError)
-            _STEPS.add(step := _THREAD.submit(_go_on_with_handshake, line))
-            step.add_done_callback(_STEPS.discard)
-            await asyncio.wrap_future(step)
-    except BaseException:
-        step.add_done_callback(lambda _: line.close())  # No sooner: its number could go to another socket.
-        raise
+    await shake_hands(line)
     protocol.connection_made(transport := TlsTransport(line, protocol))
     transport.resume_reading()
     return transport
-
-
-def handshake_backlog() -> int:
-    """How many handshakes are waiting for the CPU, and not for their peers."""
-    return len(_STEPS)
-
-
-def _go_on_with_handshake(line: ssl.SSLSocket) -> type[ssl.SSLError] | None:
-    """Returns what it now waits for, or None once it is over."""
-    try:
-        line.do_handshake()
-    except _MUST_WAIT as wanted:
-        return type(wanted)
-    return None
-
-
-async def _until_ready(file: int, *, to_read: bool) -> None:
-    loop, is_ready = asyncio.get_running_loop(), asyncio.Event()
-    (loop.add_reader if to_read else loop.add_writer)(file, is_ready.set)
-    try:
-        await is_ready.wait()
-    finally:
-        (loop.remove_reader if to_read else loop.remove_writer)(file)
 
 
 class TlsTransport(asyncio.Transport):
