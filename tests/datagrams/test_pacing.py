@@ -94,3 +94,30 @@ async def test_datagrams_pass_over_the_connection_while_a_farm_waits_to_greet():
 
 def test_the_spread_grows_with_the_cluster_up_to_five_minutes():
     assert [redial_within_s(farms, 5.0) for farms in (10_000, 100_000, 1_000_000)] == [12, 120, 300]
+
+
+@pytest.mark.parametrize("has_failed", [True, False])
+async def test_a_farm_leaves_a_failed_relay_before_its_deadline_and_pings_no_sound_one(has_failed):
+    loop, said = asyncio.get_running_loop(), []
+    deadline_s = loop.time() + 30
+
+    def dial(address):
+        inbox = asyncio.Queue()
+
+        async def send(message):
+            said.append((address, type(message)))
+            if message == "hello":
+                inbox.put_nowait(Welcome(1, 5.0, (), WITHIN_S))
+
+        return contextlib.nullcontext(Connection(send, inbox.get))
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=bool)
+    session = Session("ab", dial, farm, 5.0)
+    session.until_deadline_s = lambda: deadline_s - loop.time()
+    session.probe = lambda address: lambda: not (has_failed and address == said[0][0])
+    session.find_better = lambda address: [other for other in "ab" if other != address]
+    running = asyncio.create_task(session.run())
+    await asyncio.sleep(30)
+    assert [kind for _, kind in said] == ([str, Ping, str] if has_failed else [str])
+    assert session.owner == said[-1][0] and (session.owner != said[0][0]) == has_failed
+    running.cancel()

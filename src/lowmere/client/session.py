@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import math
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -33,6 +34,8 @@ SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show 
 SLOW_WAY_S = 90.0  # at most, while they show that the way to every relay is slow
 PROBE_LOOK_S = 2.5  # at most between those, so that a probe's answers are seen before the next is sent
 QUEUED = 4  # between probes of a live relay at which a dial waits; in multiples of the patience
+# So long before its round's deadline a farm probes its relay, which leaves time to connect to another.
+PROBE_AHEAD_S, PROBE_S = 3.5, 0.5
 RETURN_AFTER_S = 600.0, 1200.0  # the range of the wait before a farm tries its usual relay again
 
 
@@ -93,6 +96,7 @@ class Session:
         self.is_way_slow: Callable[[], bool] = bool  # to every relay, by the same datagrams
         # Sends a relay a datagram, and returns a test of whether it has answered.
         self.probe: Callable[[str], Callable[[], bool]] = lambda address: bool
+        self.until_deadline_s: Callable[[], float] = float  # after which the owner needs this farm at once
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
@@ -342,10 +346,13 @@ class Session:
 
     async def _watch(self, address: str, connection: Connection, deadline: asyncio.Timeout) -> None:
         """Ping when the connection is silent, and end it if it stays so."""
-        limits, told_time_s = self._limits, _now_s()
+        limits, told_time_s, probed_s = self._limits, _now_s(), -math.inf
         limits.connected(_now_s())
         with contextlib.suppress(OSError):
             while True:
+                if 0 < self.until_deadline_s() <= PROBE_AHEAD_S < _now_s() - max(probed_s, limits.heard_s):
+                    probed_s = _now_s()
+                    await self._doubt_unless_it_answers(address)
                 now_s = _now_s()
                 is_owed = not self._turn and (not self.owner or self._handler.is_owed_a_message())
                 silence_s, answer_s = limits.waits_s(now_s, is_owed)
@@ -361,6 +368,13 @@ class Session:
                     break
         if not deadline.expired():
             deadline.reschedule(0)
+
+    async def _doubt_unless_it_answers(self, address: str) -> None:
+        """Probe by datagram, which costs a relay far less than a ping. A tick may be ten seconds away."""
+        has_answered = self.probe(address)
+        await asyncio.sleep(PROBE_S)
+        if not has_answered():
+            self.doubt()
 
     async def _is_answered(self, address: str, pinged_s: float, answer_s: float) -> bool:
         """Wait for any message, and meanwhile dial other replicas, once it is the farm's turn.

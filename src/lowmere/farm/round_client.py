@@ -63,6 +63,8 @@ from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 log = logging.getLogger(__name__)
 
 BEFORE_DEADLINE_S = 10.0  # by which a farm that waits for its turn to connect has done so
+# An `Open` that seems older than this shows a fast clock, and not a queue that has used up some of its time.
+LONGEST_QUEUE_S = 5.0
 FRESH_S = 30.0  # A message that waited for longer than this must not be taken to show a fast clock.
 
 
@@ -113,6 +115,7 @@ class RoundClient:
             self.link, keys, clock.uptime_s, self._hear_datagram, self.machine.editions, self._listing
         )
         self.link.pacing.spare_s = self._spare_s
+        self.link.until_deadline_s = lambda: self._deadline_s - time.monotonic()
         self._usual_boot = UsualBoot(Path(config.data_dir), _boot_s, writer)
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
@@ -338,8 +341,9 @@ class RoundClient:
 
     def _note_open(self, opened: Open) -> None:
         self._open, self._quiet_until_s = opened, -math.inf
-        self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
         skew_s, is_fresh = time.time() - opened.sent_s, WallClock().uptime_s() < self._fresh_until_s
+        waited_s = skew_s if 0 < skew_s < LONGEST_QUEUE_S else 0.0
+        self._deadline_s = time.monotonic() + (opened.seconds_left or 0) - waited_s
         if skew_s - self.skew_s > FRESH_S and not is_fresh:
             # It may have waited on a full link, or while we were paused.
             # A slew moves the uptime too, so a slow clock that was slewed right looks the same.
