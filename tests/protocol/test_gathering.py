@@ -2,7 +2,7 @@
 
 import pytest
 
-from lowmere.core.protocol.owner.gathering import Gathering
+from lowmere.core.protocol.owner.gathering import UPLOAD, Gathering
 from lowmere.core.protocol.owner.outbox import Timer
 from lowmere.core.protocol.owner.participants import Participants
 from lowmere.core.protocol.settings import Timings
@@ -10,11 +10,11 @@ from lowmere.core.protocol.settings import Timings
 FARMS = [f"farm-{number}" for number in range(200)]
 
 
-def ends_s(back_s: list[float], paced_until_s: float | None) -> float:
-    """When the gathering of an owner that began at 0 ends, if farms come back at these times."""
+def ends_s(back_s: list[float], paced_until_s: float | None, began_s: float = 0.0) -> float:
+    """When a new owner's gathering ends, if farms come back at these times."""
     timings = Timings()
-    participants = Participants(0.0, timings.grace_s, FARMS)
-    gathering, coming = Gathering(0.0, participants, Timer()), list(zip(back_s, FARMS, strict=False))
+    participants = Participants(began_s, timings.grace_s, FARMS)
+    gathering, coming = Gathering(began_s, participants, Timer()), list(zip(back_s, FARMS, strict=False))
     for now in (step / 10 for step in range(2000)):
         while coming and coming[0][0] <= now:
             participants.heard(now, site_id := coming.pop(0)[1])
@@ -33,3 +33,8 @@ def test_the_last_few_of_paced_farms_do_not_hold_the_round_beyond_its_deadline(a
 def test_paced_farms_that_queue_to_connect_after_the_deadline_are_all_waited_for():
     back_s = [20 * number / 199 for number in range(199)]
     assert back_s[-1] < ends_s(back_s, paced_until_s=1) < back_s[-1] + 10
+
+
+def test_the_time_before_the_deadline_does_not_lengthen_the_wait_for_a_farm_that_never_comes():
+    back_s = [31.0] * 120 + [39.0] * 79  # Those of a lost relay find that out just before the deadline.
+    assert ends_s(back_s, 40, began_s=30) == pytest.approx(39 + UPLOAD * Timings().grace_s, abs=0.11)

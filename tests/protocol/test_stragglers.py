@@ -2,10 +2,10 @@
 
 import pytest
 
-from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch
+from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update
 from lowmere.core.protocol.owner.gathering import UPLOAD
 from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, Stragglers
-from lowmere.core.protocol.records import Attempted, Opened
+from lowmere.core.protocol.records import Accepted, Attempted, Opened
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE = "farm-03"
@@ -86,6 +86,20 @@ def test_a_farm_that_never_finds_a_new_owner_holds_it_only_briefly(last_stored):
     take_over_without(world, [ONE])
     assert set(world.sites) - set(world.play().checked) == {ONE}
     assert world.now - began_s == UPLOAD * GRACE_S + LINGER_S < GRACE_S
+
+
+@pytest.mark.parametrize(("lacking", "wait_s"), [(2, 0.25), (4, UPLOAD * GRACE_S)])
+def test_a_new_owner_waits_only_briefly_for_uploads_if_nearly_all_are_stored(lacking, wait_s, monkeypatch):
+    monkeypatch.setattr("lowmere.core.protocol.owner.gathering.LINGER_S", 0.25)  # as short as GRACE_S is
+    world = World(30)
+    late = list(world.sites)[:lacking]
+    world.network = lambda site, m: [] if site in late and isinstance(m, Update) else [m]
+    world.run(1, until=Accepted)
+    began_s = world.now = 10.0  # The updates are due.
+    world.network = lambda site, m: [] if site == late[0] and isinstance(m, Update) else [m]
+    world.take_over()
+    assert set(world.sites) - set(world.play().counted) == {late[0]}
+    assert world.now - began_s == wait_s
 
 
 @pytest.mark.parametrize(("farms", "away"), [(12, 2), (12, 4), (8, 1)])

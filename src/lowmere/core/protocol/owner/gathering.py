@@ -4,7 +4,7 @@ import math
 
 from lowmere.core.protocol.owner.outbox import Timer
 from lowmere.core.protocol.owner.participants import Participants
-from lowmere.core.protocol.owner.stragglers import is_nearly_all
+from lowmere.core.protocol.owner.stragglers import LINGER_S, is_nearly_all
 from lowmere.core.protocol.settings import Timings
 
 UPLOAD = 0.25  # of the grace period: the time in which a farm that has come back can upload again
@@ -18,8 +18,11 @@ class Gathering:
     waits for it as for any other, and in full if the sum may need it.
     """
 
-    def __init__(self, now: float, participants: Participants, timer: Timer) -> None:
-        self._participants, self._timer = participants, timer
+    def __init__(
+        self, now: float, participants: Participants, timer: Timer, has_updates: bool = False
+    ) -> None:
+        """`has_updates` says that nearly all are stored. The other farms have then had time to train."""
+        self._participants, self._timer, self._has_updates = participants, timer, has_updates
         self._returning = participants.awaited()  # farms that have yet to find this owner
         self._expected = len(self._returning)
         self._began_s = self._last_back_s = now
@@ -35,17 +38,18 @@ class Gathering:
     def has_ended(self, now: float, timings: Timings, paced_until_s: float | None = None) -> bool:
         """Whether the round may go on. Until then, the timer is set for when to ask again.
 
-        Farms that take turns to connect are back shortly before `paced_until_s`. The time that they take
-        then shows no queue, and the last few hold nobody up beyond it.
+        Farms that take turns to connect are back shortly before `paced_until_s`. The time until then shows
+        no queue, and the last few hold nobody up beyond it.
         """
         ends_s = min(self._participants.wait_until(self._returning), self._began_s + timings.check_window_s)
         upload_s = UPLOAD * timings.grace_s
         if self._timer.reached(now, ends_s):
             self._participants.give_up_on(self._returning)
-            self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, now + upload_s)
+            resend_s = min(upload_s, LINGER_S) if self._has_updates else upload_s
+            self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, now + resend_s)
         elif self.uploads_close_s == math.inf and is_nearly_all(len(self._returning), self._expected):
             self._nearly_all_s = min(self._nearly_all_s, now)
-            from_s = max(self._began_s, (paced_until_s or -math.inf) - timings.grace_s)
+            from_s = max(self._began_s, paced_until_s or -math.inf)
             lull_s = max(upload_s, LULL * (self._nearly_all_s - from_s))
             latest_s = math.inf if paced_until_s is None else max(paced_until_s, self._nearly_all_s + lull_s)
             if self._timer.reached(now, min(self._last_back_s + lull_s, latest_s)):
