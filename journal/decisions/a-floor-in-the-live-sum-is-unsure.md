@@ -67,4 +67,25 @@ Those were reasoned out. Only the chosen rule and the last row were run, once ea
 | Two fleets of 24 beside a nearly idle site whose connection is 120% of the cap, for five days | no round of 240 has an alarm |
 | 30 measured homes, with this day's changes to the loop, and a rounding of increments that was later undone | 0.688 of the best saving before, and 0.686 after; with two meters 0.950 and 0.948. No breach or alarm |
 
-**What stays.** New load beside an idle large farm pages up to a floor's worth too early. A large farm that starts within its floor, while the sum is as on an ordinary day, only stops charging.
+## The last hour decides too
+
+An independent check got a page at a true 80%, after a week at 70%. The other side was as bad: a large farm that started within its floor had no alarm until the next day. A wider margin than a tenth only trades one for the other, since 800 kW beside an idle farm gives the same live sum as 700 kW beside a busy one.
+
+But each hourly sum bounds the true demand of the hour before it, and the owner has that hour's live sums.
+
+| the last hour's demand | what follows |
+|---|---|
+| under the cap, while the live sum left no room for charging | Their difference is the floors. That sum, and a tenth of that demand more, is nothing new |
+| over the cap, and over a tenth above the other days' | The rise is taken to be the large farm's, so it comes off what its floor can add |
+
+In the model, load that climbs from 70% to 95% of the cap in steps of 5%, with a sum after each, now has no alarm or discharge. Four studies of 96 rounds had 24 farms beside an idle large site, with one run of each version:
+
+| study | rounds that tell of an overload, before | after |
+|---|---|---|
+| dairy farms, or homes, whose demand rises by a fifth to 93% of the cap | none | none |
+| homes, and the site runs for a day with no overload | none | none |
+| dairy farms, and the site runs for a day, to 117% at both milkings | none that day | 3 that day |
+
+The last also has two such rounds on the next day, when the site is idle again, in both versions. The rule is worked out once for each sum, where it was twice.
+
+**What stays.** Until the next hourly sum, a sudden rise beside an idle large farm pages up to a floor's worth too early, and that farm's own start only stops charging. No rule can mend both.

@@ -49,6 +49,7 @@ class FeederModel:
     overruled = ()
     timeout_s, is_timeout_listed = 0.0, True  # Over 0, every battery runs for that long after any command.
     worst_day_kw = None  # of all farms together, if an hourly sum has shown it
+    latest_kw = None  # the same for the last day alone, in a sum of this moment
 
     def __init__(
         self,
@@ -130,8 +131,9 @@ class FeederModel:
         )
         if self.worst_day_kw is not None:
             days_kw, farms = np.full((7, 16), self.worst_day_kw), np.ones(len(usual_kw), bool)
+            days_kw[-1], now = self.latest_kw or self.worst_day_kw, int(self.now_s // 900)
             summed = NewSum(
-                FIRST, self.live.site_ids, farms, days_kw, days_kw, 0.0, self._usual_kw, self.import_kw
+                now, self.live.site_ids, farms, days_kw, days_kw, 0.0, self._usual_kw, self.import_kw
             )
             state = replace(state, worst_days={"": after_sum(WorstDays(), summed)})
         self.live.follow(RoundChecked(dump_state(state)))

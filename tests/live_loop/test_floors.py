@@ -104,8 +104,63 @@ def test_a_new_overload_stops_charging_and_is_never_under_whatever_the_large_far
     assert 0.97 * CAP_KW - lift_kw - 55 < np.mean(feeder.draws_kw[900:1800]) < CAP_KW
 
 
-@still_open("new load beside an idle large farm is added to that farm's floor")
+@still_open("until the next hourly sum, that farm may as well have started up, and overloaded the feeder")
 def test_a_busier_day_at_80_percent_of_the_cap_beside_an_idle_large_farm_has_no_alarm_or_discharge():
     feeder = beside_a_large_farm(700.0, 0.0)
     under(feeder, 800.0, 0.0)
     assert not any(alarms(feeder, 600)) and min(feeder.charged_kw) == 0
+
+
+def after_an_hourly_sum(feeder):
+    """The sum has the true demand, and is taken as the next quarter-hour begins."""
+    feeder.run(900 - int(feeder.now_s % 900))
+    feeder.latest_kw = feeder.load_kw.sum()
+    feeder.decide()
+    feeder.run(30)
+    return feeder
+
+
+@pytest.mark.parametrize("days_kw", [(750, 800), range(750, 960, 50)], ids=str)
+def test_a_day_that_grows_busier_beside_an_idle_large_farm_has_no_alarm_or_discharge(days_kw):
+    feeder = beside_a_large_farm(700.0, 0.0)
+    for others_kw in days_kw:
+        under(feeder, others_kw, 0.0)
+        assert not any(alarms(feeder, 600))
+        after_an_hourly_sum(feeder).change_owner()
+    assert min(feeder.charged_kw) == 0 and not feeder.live.measured(int(feeder.now_s // 900)).alarms
+
+
+def test_the_next_hourly_sum_ends_the_discharge_for_a_step_that_was_no_overload():
+    feeder = beside_a_large_farm(700.0, 0.0)
+    under(feeder, 820.0, 0.0)
+    assert feeder.run(600)[-1] < 0.8
+    after_an_hourly_sum(feeder).run(120)
+    assert not any(alarms(feeder, 1500)) and min(feeder.charged_kw[-1500:]) == 0
+
+
+@pytest.mark.parametrize("today_kw", [(750.0, 370.0), (1040.0, 0.0)], ids=str)
+def test_a_busier_hour_excuses_no_sum_that_is_over_a_tenth_higher(today_kw):
+    feeder = beside_a_large_farm(700.0, 0.0)
+    under(feeder, 750.0, 0.0)
+    under(after_an_hourly_sum(feeder), *today_kw)
+    feeder.is_stalled[:] = True
+    assert alarms(feeder, 90)[-1]
+
+
+def test_charging_in_the_last_hour_does_not_pass_for_a_floor():
+    feeder = beside_a_large_farm(500.0, 0.0)
+    feeder.decide(award_kw=500.0)
+    assert feeder.run(600)[-1] > 0.55
+    under(after_an_hourly_sum(feeder), 650.0, 380.0)
+    feeder.is_stalled[:] = True
+    assert alarms(feeder, 90)[-1]
+
+
+@pytest.mark.parametrize("large_farms_kw", [100.0, 275.0])
+def test_the_next_hourly_sum_tells_of_a_large_farm_that_has_started_within_its_floor(large_farms_kw):
+    feeder = beside_a_large_farm(930.0, 0.0)
+    under(feeder, 930.0, large_farms_kw)
+    feeder.is_stalled[:] = True
+    assert all(alarms(after_an_hourly_sum(feeder), 900)[5:] + alarms(feeder.change_owner(), 840)[1:])
+    feeder.is_stalled[:] = False
+    assert feeder.run(1830)[-900:].mean() < 1.01

@@ -10,7 +10,7 @@ from tests.open_bugs import still_open
 pytestmark = pytest.mark.slow
 
 
-@still_open("no sum shows that a large farm has started up within its floor")
+@still_open("no live sum shows that a large farm has started up within its floor, and the hourly one is late")
 def test_an_overload_by_a_large_farm_that_was_idle_all_week_raises_the_alarm():
     feeder = beside_a_large_farm(930.0, 0.0)
     under(feeder, 930.0, 275.0)

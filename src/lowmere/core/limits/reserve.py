@@ -25,7 +25,7 @@ from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Branch, Feeder
 from lowmere.core.limits.peaks import ALL_DAY, CONNECTION_SLACK
 from lowmere.core.limits.scales import DAY_PARTS
 from lowmere.core.limits.state import CheckState, load_state
-from lowmere.core.limits.worst_days import WorstDays, highest_near_kw
+from lowmere.core.limits.worst_days import SummedDays, WorstDays, highest_near_kw
 from lowmere.core.secagg.keepers import MIN_SUM
 from lowmere.core.secagg.ranges import GridConnection, Integers
 
@@ -66,7 +66,7 @@ class FarmBounds(NamedTuple):
     sun_hours: Integers  # farm x 2: the first hour in which it may export, and for how many
     is_disproved: Bools  # The last round caught it cheating in the secure sum.
     groups: tuple[FarmGroup, ...] = ()  # No farm is in two. Only the live loop uses them.
-    earlier_days_kw: Floats | None = None  # likewise; by slot, their highest summed demand until a day ago
+    days: SummedDays | None = None  # likewise; from the last hourly sum
     mean_load_kw: Floats | None = None  # likewise; by slot, the week's mean of their demand less solar
 
     @property
@@ -269,9 +269,8 @@ def live_limits(feeder: Feeder, state: bytes, branch: Branch | None = None) -> L
     everyone, allowance = np.ones(len(bounds.site_ids), bool), known.held_allowance()
     worst_days = known.worst_days.get(branch.branch_id if branch else "", WorstDays())
     groups = tuple(_group(feeder, bounds, allowance, *each) for each in worst_days.groups(bounds.site_ids))
-    if (days_kw := worst_days.before_the_last_day_kw(bounds.site_ids, bounds.highest_kw)) is not None:
-        shift = round(feeder.design_shift_h * INTERVALS_PER_HOUR)
-        bounds = bounds._replace(earlier_days_kw=highest_near_kw(days_kw, shift))
+    shift = round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+    bounds = bounds._replace(days=worst_days.days(bounds.site_ids, bounds.highest_kw, shift))
     if last := known.last_sums.get(branch.branch_id if branch else ""):
         bounds = bounds._replace(mean_load_kw=unpack(last.load_kw))
     return LiveLimits(bounds._replace(groups=groups), sold_kw, bounds.charging_kw(everyone, allowance))

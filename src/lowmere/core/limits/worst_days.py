@@ -47,6 +47,14 @@ class AbsentGroup(Struct, frozen=True):
     worst_kw: bytes  # packed, by block; infinite where no two sums have shown it
 
 
+class SummedDays(NamedTuple):
+    """Bounds on some farms' summed demand, by slot."""
+
+    taken: int  # interval
+    earlier_kw: Floats  # in the week until a day before that
+    latest_kw: Floats  # in that last day, in which a present overload may have begun
+
+
 class WorstDays(Struct, frozen=True):
     """What the sums have shown of a feeder's or a branch's groups. With none, declared peaks count."""
 
@@ -70,15 +78,15 @@ class WorstDays(Struct, frozen=True):
         """The last sum, if it is of this roster."""
         return self.sums[0] if self.sums and self.sums[0].roster_crc == _crc(site_ids) else None
 
-    def before_the_last_day_kw(self, site_ids: Sequence[str], highest_kw: Floats) -> Floats | None:
-        """By block, these farms' worst day but for the latest, in which a present overload may have begun.
+    def days(self, site_ids: Sequence[str], highest_kw: Floats, shift: int) -> SummedDays | None:
+        """These farms' days by the last sum; None if that is of another roster.
 
-        Those that the sum lacks count at their `highest_kw`. None if no sum is of this roster.
+        Those that it lacks count at their `highest_kw`. An earlier day counts `shift` slots either way.
         """
         if not (last := self.last_of(site_ids)):
             return None
-        worst_kw: Floats = _days_kw(last)[:-1].max(0) + highest_kw @ np.isin(site_ids, last.missing)
-        return worst_kw
+        days_kw = _days_kw(last) + highest_kw @ np.isin(site_ids, last.missing)
+        return SummedDays(last.taken, highest_near_kw(days_kw[:-1].max(0), shift), days_kw[-1].repeat(BLOCK))
 
     def groups(self, site_ids: Sequence[str]) -> Iterator[tuple[Bools, Floats]]:
         """Each group's farms, and its worst day by block. No farm is in two."""

@@ -190,8 +190,9 @@ class FeederLoop:
             if not (each.parent and reading.absent[each.members].all()):
                 below = self._feeder.tree.sections_below(each.branch_id)
                 own = reading.of_sections(below, each.members) if each.parent else reading
-                ledger, _ = self.state.constraints[each.name].leases_at(now_s, each)
-                self.state.sums[each.branch_id].read(now_s, own, each, ledger, self.responses.allowed_s)
+                state, response_s = self.state.constraints[each.name], self.responses.allowed_s
+                (ledger, _), means = state.leases_at(now_s, each), state.log.means.intervals
+                self.state.sums[each.branch_id].read(now_s, own, each, ledger, response_s, means)
                 self._log_reading(now_s, each.branch_id, reading.taken_s)
 
     def read_excess(self, now_s: float, answer: Answer, meter_id: str = "") -> None:
