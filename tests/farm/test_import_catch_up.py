@@ -219,9 +219,15 @@ def test_a_first_row_that_holds_what_was_used_before_the_file_is_left_out(tmp_pa
     assert {n: kw for n, (kw, _) in found.items()} == approx(dict(enumerate(farm.kw[1:], 1)), abs=0.01)
 
 
-@still_open("a total that is no more than the farm draws at that time reads just like a true figure")
 def test_a_total_that_is_an_ordinary_figure_for_its_time_of_day_is_left_out(tmp_path):
     farm = Farm(0)
     row = farm.row_at(6)  # Milking starts, and the row before it is missing.
     found = farm.read(tmp_path, farm.columns(Usage=caught_up(farm.kw, range(row - 1, row), MISSING)))
     assert row not in found
+
+
+@still_open("a total after zeros that is an ordinary figure reads just like a true one after an idle spell")
+def test_a_total_after_a_zero_that_is_an_ordinary_figure_for_its_time_of_day_is_left_out(tmp_path):
+    farm = Farm(0)
+    row = farm.row_at(6)
+    assert row not in farm.read(tmp_path, farm.columns(Usage=caught_up(farm.kw, range(row - 1, row), 0)))

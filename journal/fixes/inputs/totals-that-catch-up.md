@@ -71,3 +71,16 @@ And totals at uneven spaces, with no other figures, were read as power. It now a
 if they are evenly spaced, or else in the file. That year of minutes now takes 5.8 and 6.4 s of CPU, and loses 5 figures.
 
 A file may also begin just after a gap. So in a file of over a day, the first row is no inner figure, and is left out if it is over twice them all.
+
+## After missing rows, the doubt goes the other way
+
+A third of the totals were still kept, since the rule asked for proof that a figure was one. After rows that are missing or empty, dropping a true figure only widens a gap by one row. So there a figure is now kept only if it is too low to be a total: under the least that its time of day has held on the days around, plus half the least that the gap has held. With the whole of that least, a total on a quiet day got through.
+
+On the 269 Swiss homes, with six gaps of empty cells in each, in one run:
+
+| | totals missed, of 1,614 | true figures lost after a plain gap, of 1,614 | lost from sound columns | the same, if 0 is written as an empty cell |
+|---|---|---|---|---|
+| before | 558 | 2 | 51 | 1,446 |
+| after | 105 | 480 | 51 | 2,840 |
+
+Zeros keep the earlier rule. They are often true, and a load that starts after them is often the farm's peak.

@@ -6,6 +6,7 @@ the others, the inner figures, show what the farm really draws.
 
 A lone figure beside a gap is never kept if it is well above every inner one, so no total sets the peak. A
 lower one is left out if it is too high for its time of day, by a good part of what the gap usually holds.
+After missing rows, a figure is kept only if it is too low to be their total.
 journal/fixes/inputs/totals-that-catch-up.md has the trials.
 """
 
@@ -26,6 +27,7 @@ MARGIN = 1.3  # times the highest comparable figure
 FADING = 2  # times the next figure, if that is unusually high too. A peak that lasts may start higher.
 FEWEST_DAYS = 6  # other days that have a row at a figure's time
 GOOD_PART = 0.25  # of a gap's usual energy
+QUIETER = 0.5  # of the least that a gap held on other days: halfway between a true figure and a total
 OFTEN_IDLE = 0.1  # of the same hours on other days. There, zeros are taken to be true.
 MOST_SAMPLES = 2000  # of one gap
 FEWEST_ALONE = 4  # figures in a row that show a longer step
@@ -60,6 +62,7 @@ class Column:
     def catch_ups(self, is_sun: bool) -> Iterator[tuple[int, Rows]]:
         """Each row that holds a gap's energy, with the rows of that gap which should have held it."""
         yield from self._beside_gaps(is_sun)
+        yield from self._after_missing_rows()
         if self._is_long and self._power[0] > FADING * np.maximum(
             self._highest, np.nan_to_num(self._power[1])
         ):
@@ -86,6 +89,30 @@ class Column:
                     is_night = is_sun & (self._usual(self._starts_s[rows]) == 0)
                     yield row, rows[~is_night]
                     break
+
+    def _after_missing_rows(self) -> Iterator[tuple[int, Rows]]:
+        """Each figure after rows with none that could hold a part of their energy on the quietest day.
+
+        Such a figure may be true, but nothing can show that, and losing it only widens the gap by one row.
+        """
+        before_s = self._starts_s[self._figures] - self._lengths_s[self._figures] / 2
+        is_after_gap = (self._since_s <= before_s) & np.isnan(self._at(before_s, self._power))
+        rows, since_s = self._figures[is_after_gap], self._since_s[is_after_gap]
+        lengths_s, gaps_s = self._lengths_s[rows], self._starts_s[rows] - since_s
+        spare = (self._power[rows] - self._least(self._starts_s[rows] + lengths_s / 2)) * lengths_s
+        for at in np.flatnonzero(spare > 0):
+            count = int(np.clip(gaps_s[at] // lengths_s[at], 1, MOST_SAMPLES))
+            times_s = since_s[at] + (np.arange(count) + 0.5) * gaps_s[at] / count
+            if spare[at] >= QUIETER * self._least(times_s).mean() * gaps_s[at]:
+                yield int(rows[at]), np.zeros(0, np.intp)
+
+    def _least(self, times_s: Floats) -> Floats:
+        """The lowest inner figure at these times on the days around; NaN unless most of those have one."""
+        found, known = (
+            self._at(times_s[:, None] + OTHER_DAYS_S, each) for each in (self._inner, 0 * self._starts_s)
+        )
+        is_usual = 2 * np.isfinite(found).sum(1) > np.isfinite(known).sum(1)
+        return np.where(is_usual, np.fmin.reduce(found, axis=1, initial=np.inf), np.nan)
 
     def first_of_lone_figures(self, are_blanks_gaps: bool) -> int | None:
         """The first of several high figures in a row that each stand alone among empty cells or zeros.
