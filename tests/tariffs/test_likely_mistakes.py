@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from lowmere.core.grid.arrays import pack
-from lowmere.core.grid.currencies import lacks_exchange_rate
 from lowmere.core.grid.plausibility import PriceRow, likely_mistakes
 from lowmere.core.grid.repeating_tariff import Rate
 from lowmere.core.grid.site import DAY
@@ -16,7 +15,6 @@ from lowmere.errors import UserError
 from lowmere.provision.review import InputReview
 from lowmere.provision.tariff_file import read_tariff
 from lowmere.runtime.tables.cells import time_of
-from tests.open_bugs import still_open
 
 
 @pytest.mark.parametrize(
@@ -100,6 +98,9 @@ def test_a_file_too_long_for_one_load_is_refused_at_its_first_day_too_many(tmp_p
         read_tariff(path, is_one_load=True)
 
 
-@still_open("between euros, pounds and francs, a factor for tax looks like an exchange rate")
-def test_a_factor_that_holds_only_tax_is_not_taken_for_the_rate_between_euros_and_pounds():
-    assert lacks_exchange_rate(1.05, "EUR", "GBP")
+@pytest.mark.parametrize("is_fetched", [False, True])
+@pytest.mark.parametrize(("ours", "is_asked"), [("GBP", True), ("CHF", True), ("EUR", False), ("SEK", False)])
+def test_a_factor_that_may_hold_only_tax_is_not_taken_for_the_exchange_rate(ours, is_asked, is_fetched):
+    terms = TariffTerms("UTC", 0.1, 0.0, day_ahead=(market := DayAhead("entsoe", "BE", 1.05)))
+    book = PriceBook([], {}, "UTC", ours, {market.market: "EUR"} if is_fetched else {})
+    assert [each.field for each in book.currency_doubts(terms)] == ["day_ahead.import_factor"] * is_asked

@@ -238,3 +238,11 @@ def test_an_alarm_says_why_prices_are_missing_before_they_are_needed(tmp_path, m
             assert "has loaded prices until" in price_alarms(coop)["prices_run_out"]
             assert coop.status()[0] == 1
             assert TOKEN not in coop.run("status", "--json").stdout + coop.run("tariff", "list").stdout
+
+
+def test_a_market_in_euros_is_followed_in_pounds_only_once_the_operator_vouches_for_the_factor(tmp_path):
+    with running_coop(tmp_path, 1, (MIXED,), round_s=3600) as coop:
+        coop.ask("tariff", "locale", "--currency", "GBP")
+        refused = set_terms(coop, "market", MARKET)
+        assert refused.returncode and "costs in GBP" in refused.stderr and "--insist" in refused.stderr
+        assert "entsoe" not in coop.run("tariff", "list").stdout

@@ -14,7 +14,7 @@ With `import_factor = 1.25` for VAT, an evening that costs 4.48 SEK was priced a
 | a currency in each day's stored prices, or a key in the terms | a new stored format, which the last release's replicas could not read during an upgrade. A required key would also stop tariffs that are right |
 | a key of its own, and a rough table of rates | chosen. A factor is refused if it is 1, or nearer to 1 than to the rate |
 
-Between euros, pounds and francs, tax is as large as the rate, so only a factor of 1 is caught. `tariff set` and `tariff list` name the market's currency whenever it is not the co-op's. A market that changes its currency is not fetched again until it is unloaded.
+Between euros, pounds and francs, tax is as large as the rate: 1.02 is right for pounds with 20% of tax, and 1.05 may be tax alone. No rule can tell those apart, and at first any factor but 1 was taken on trust. `tariff set` now asks, and stores nothing without `--insist`. That goes for a currency with no rate in the table too. Terms that were stored before are kept. `tariff set` and `tariff list` name the market's currency whenever it is not the co-op's. A market that changes its currency is not fetched again until it is unloaded.
 
 ## Export written as a cost
 

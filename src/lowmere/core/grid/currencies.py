@@ -15,6 +15,15 @@ def lacks_exchange_rate(factor: float, market_currency: str, currency: str) -> b
     """Whether a factor is 1, or nearer to that than to the rate. A currency that is empty is not known."""
     if not (factor and market_currency and currency) or market_currency == currency:
         return False
-    rate = PER_EURO.get(currency, math.nan) / PER_EURO.get(market_currency, math.nan)
-    is_far = abs(math.log(rate)) > math.log(NEAR_PAR)
-    return factor == 1 or (is_far and abs(math.log(factor)) < abs(math.log(factor / rate)))
+    if factor == 1 or not rate_shows_in_a_factor(market_currency, currency):
+        return factor == 1
+    return abs(math.log(factor)) < abs(math.log(factor / _rate(market_currency, currency)))
+
+
+def rate_shows_in_a_factor(market_currency: str, currency: str) -> bool:
+    """Whether the rate between these is known, and too far from 1 to pass for tax."""
+    return abs(math.log(_rate(market_currency, currency))) > math.log(NEAR_PAR)
+
+
+def _rate(market_currency: str, currency: str) -> float:
+    return PER_EURO.get(currency, math.nan) / PER_EURO.get(market_currency, math.nan)

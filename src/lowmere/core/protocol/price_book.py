@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from lowmere.core.grid.arrays import Floats, pack
 from lowmere.core.grid.billing import DemandCharges, DemandTariff
-from lowmere.core.grid.currencies import lacks_exchange_rate
+from lowmere.core.grid.currencies import lacks_exchange_rate, rate_shows_in_a_factor
 from lowmere.core.grid.holidays import near
 from lowmere.core.grid.plausibility import (
     COLUMNS,
@@ -172,6 +172,19 @@ class PriceBook:
                     f"it by what one {theirs} costs in {ours}"
                 )
         return ""
+
+    def currency_doubts(self, terms: TariffTerms) -> Iterator[Doubt]:
+        """Each factor of which only the operator can say whether it holds the exchange rate."""
+        if not (day_ahead := terms.day_ahead):
+            return
+        # A market that has yet to be fetched is most likely in euros.
+        theirs, ours = self.market_currencies.get(day_ahead.market, "EUR"), self.currency or terms.currency
+        if ours in ("", theirs) or rate_shows_in_a_factor(theirs, ours):
+            return
+        for key in "import_factor", "export_factor":
+            if factor := getattr(day_ahead, key):
+                asked = f"Does it include what one {theirs} of the market's prices costs in {ours}?"
+                yield Doubt(f"day_ahead.{key}", f"found {factor:g}, which could be tax alone. {asked}")
 
     def currency_note(self, terms: TariffTerms) -> str:
         """What the factors are taken to hold, if the market's currency may not be the co-op's."""

@@ -118,6 +118,7 @@ async def set_terms(
     book = await read_price_book(call.client, range(1))
     if problem := book.currency_problem(body):
         raise Conflict(problem)
+    refuse_doubts(book.currency_doubts(body), insist)
     kind = f"follow {body.day_ahead.market.removeprefix(MARKET)}" if body.day_ahead else "repeat"
     done = f"Tariff {tariff_id} is set, and its prices {kind}."
     if body.timezone != (ours := (await read_settings(call)).timezone):
