@@ -11,7 +11,7 @@ from tests.scale_check.plan import SAMPLE_S
 
 PARTS = 0.5, 0.9, 0.99, 1.0
 SHARES = "user_s", "kernel_s", "disk_wait_s", "stolen_s", "idle_s"
-KINDS = "relay", "worker", "signer", "api", "etcd"
+KINDS = "relay", "worker", "signer", "api", "copy", "etcd"
 COUNTED = "Dialled", "Connected", "Hello", "DealPads", "Sealed", "Ping"
 
 

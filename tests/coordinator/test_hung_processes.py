@@ -47,7 +47,7 @@ async def test_a_successor_is_not_trusted_for_its_first_heartbeats():
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("kind", ["api", "worker"])
+@pytest.mark.parametrize("kind", ["api", "worker", "copy"])
 def test_status_names_a_hung_process_and_no_replica_may_be_stopped_meanwhile(tmp_path, kind):
     def alarms() -> list[str]:
         return [each["text"] for each in coop.status()[1]["alarms"] if each["kind"] == "replica_process_hung"]

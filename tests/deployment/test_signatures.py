@@ -98,14 +98,8 @@ def alarms(coop: Coop, kind: str) -> list[str]:
 
 
 def worker_and_signer(coop: Coop, number: int) -> tuple[psutil.Process, psutil.Process]:
-    """A replica's worker is told by its name, and its signer is the other child that listens on no port."""
-    silent = [
-        child
-        for child in psutil.Process(coop.replicas[number].process.pid).children()
-        if "--multiprocessing-fork" in child.cmdline()
-        and not any(each.status == "LISTEN" for each in child.net_connections())
-    ]
-    worker, signer = sorted(silent, key=lambda child: child.name() != "lowmere-worker")
+    children = {each.name(): each for each in psutil.Process(coop.replicas[number].process.pid).children()}
+    worker, signer = children["lowmere-worker"], children["lowmere-signer"]
     return worker, signer
 
 

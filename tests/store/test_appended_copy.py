@@ -47,7 +47,7 @@ async def test_a_change_adds_only_its_own_bytes_with_one_sync(tmp_path, monkeypa
     before, syncs = (tmp_path / "a").stat(), []
     monkeypatch.setattr(os, "fsync", syncs.append)
     await price(store)
-    await outside.before_confirming()
+    await outside.catch_up()
     after = (tmp_path / "a").stat()
     assert (after.st_ino, len(syncs)) == (before.st_ino, 1) and 0 < after.st_size - before.st_size < 400
 

@@ -28,6 +28,7 @@ from lowmere.replica.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_
 from lowmere.replica.api.enrolment import revoke_farm
 from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.config import ReplicaConfig, read_replica_config
+from lowmere.replica.copy_place import before_confirming
 from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
 from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig
@@ -86,6 +87,12 @@ async def random_change(store: Etcd, chance: random.Random) -> None:
             await call.commit(
                 AuditEvent("priced"), Delete(key) if key in store.items else Put(key, encode(value))
             )
+
+
+async def confirm(config, store, outside: OutsideCopy | None = None) -> None:
+    """The API's wait before it confirms a change, while the replica's copy is kept."""
+    async with in_background((outside or OutsideCopy(config, store, CLOCK)).follow()):
+        await before_confirming(config, store)
 
 
 async def state_of(store: Etcd) -> dict[str, bytes]:
@@ -434,9 +441,9 @@ async def test_with_no_state_folder_only_several_replicas_start_without_a_file(t
 async def test_a_default_copy_among_three_is_made_again_and_holds_up_no_change(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
     config = with_a_witness(configs_from_init(tmp_path, 3, "a.example")[0])
-    await (spare := OutsideCopy(config, (await founded()).client, CLOCK)).catch_up()
+    await (spare := OutsideCopy(config, store := (await founded()).client, CLOCK)).catch_up()
     shutil.rmtree(state)
-    await spare.before_confirming()
+    await confirm(config, store, spare)
     await OutsideCopy(config, (await founded()).client, CLOCK).catch_up()
     assert Path(config.outside_copy).exists()
 

@@ -26,8 +26,8 @@ from tests.store.test_catching_up import CLOCK, with_copies
 # No copy holds these, so nothing that was confirmed may rest on them alone.
 MAY_BE_LOST = (
     "digest epochs fetch-errors gap live log notice openadr owners progress report-counts reports roll "
-    "workers notes notes/alarms notes/clock notes/coming notes/copies notes/disputed notes/held "
-    "notes/lacking notes/lasting notes/logouts notes/moved notes/named notes/pages"
+    "workers notes notes/alarms notes/asked notes/clock notes/coming notes/copies notes/disputed "
+    "notes/held notes/lacking notes/lasting notes/logouts notes/moved notes/named notes/pages"
 )
 # What replicas record by themselves. A restore deletes none of it.
 RECORDS = (

@@ -7,15 +7,12 @@ import threading
 import time
 
 from lowmere.replica import copy_place
-from lowmere.replica.history import History
-from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
+from lowmere.replica.outside_copy import OutsideCopy, with_a_witness
 from lowmere.replica.start_gate import agreed_lead_s, catch_up
 from lowmere.runtime.threads import in_daemon_thread
-from lowmere.store import layout
 from lowmere.store.backup import read_file
 from lowmere.store.etcd.start_policy import Observation, decide
 from lowmere.store.etcd.steps import Action
-from lowmere.store.segments import Segment
 from tests.deployment.test_sudden_caps import founded
 from tests.open_bugs import still_open
 from tests.store.test_catching_up import CLOCK, with_copies
@@ -51,24 +48,6 @@ async def test_a_lone_replica_gets_as_far_as_saying_why_it_waits_for_a_hung_shar
     is_back.set()
     await starting
     assert ended
-
-
-@still_open("a copy fetches every new file of history before it appends what came with it")
-async def test_a_copy_takes_a_change_without_waiting_for_another_replicas_history(tmp_path, monkeypatch):
-    """Signers wait up to 20 s for the copies, so each outcome waits as long as those fetches take."""
-    config, store, was_copied = with_copies(tmp_path, 3)[0], (await founded()).client, []
-    await (copy := OutsideCopy(config, store, CLOCK)).catch_up()
-    segment, content = Segment.of("draws/feeder", 1, 2, {"a day": b"its draws"})
-
-    def fetch(_):
-        was_copied.append(layout.tariff(0) in read_copy(config).values)
-        return content
-
-    monkeypatch.setattr(History, "source", lambda _: fetch)
-    store.put(segment.key, b"")
-    store.put(layout.tariff(0), b"prices")
-    await copy.catch_up()
-    assert was_copied == [True]
 
 
 @still_open("just a majority is started, and only a member whose etcd exits is passed over")

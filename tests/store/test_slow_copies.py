@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.errors import Unavailable
-from lowmere.replica import outside_copy
+from lowmere.replica.copy_place import before_confirming
 from lowmere.replica.monitoring.last_decisions import LastDecisions
 from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
 from lowmere.replica.signer import signing
@@ -24,7 +24,7 @@ from tests.coordinator import test_monitor
 from tests.deployment.coop import in_background
 from tests.protocol.test_signer import A
 from tests.store import test_copied_versions
-from tests.store.test_catching_up import configs_from_init, with_copies
+from tests.store.test_catching_up import configs_from_init, confirm, with_copies
 
 first, store = test_copied_versions.first, test_copied_versions.store
 
@@ -46,9 +46,9 @@ async def test_several_replicas_confirm_a_stored_change_though_copies_lag(tmp_pa
     config = with_a_witness(configs_from_init(tmp_path, 3, "127.0.0.1")[0])
     note_lagging_copies(store, "abc")
     await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
-    await (outside := OutsideCopy(config, store, store.clock)).before_confirming()
+    await before_confirming(config, store)
     assert not await is_any_copy_written(store)
-    await outside.catch_up()
+    await OutsideCopy(config, store, store.clock).catch_up()
     assert read_copy(config).values[layout.tariff(0)] == b"prices"
 
 
@@ -59,7 +59,7 @@ async def test_a_named_copy_holds_a_change_before_it_is_confirmed_though_others_
     config = with_copies(tmp_path, 3)[0]
     note_lagging_copies(store, "abc")
     await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
-    await OutsideCopy(config, store, store.clock).before_confirming()
+    await confirm(config, store)
     assert read_copy(config).values[layout.tariff(0)] == b"prices"
 
 
@@ -95,11 +95,11 @@ async def test_a_replica_whose_share_is_lost_confirms_only_what_another_named_co
     async with in_background(asyncio.sleep(0) if other == "stopped" else their_copy.follow()):
         await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
         if other == "named":
-            await OutsideCopy(ours, store, store.clock).before_confirming()
+            await confirm(ours, store)
             assert read_copy(theirs).values[layout.tariff(0)] == b"prices"
         else:
             with pytest.raises(Unavailable, match="Mount its storage"):
-                await OutsideCopy(ours, store, store.clock).before_confirming()
+                await confirm(ours, store)
 
 
 async def test_a_copy_that_the_last_release_keeps_is_not_taken_for_a_named_one(tmp_path, store):
@@ -109,20 +109,20 @@ async def test_a_copy_that_the_last_release_keeps_is_not_taken_for_a_named_one(t
     await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
     store.put(layout.COPIES + "b", encode(CopyNote(time.time(), revision=2**40)))
     with pytest.raises(Unavailable, match="Mount its storage"):
-        await OutsideCopy(ours, store, store.clock).before_confirming()
+        await confirm(ours, store)
 
 
 @pytest.mark.real_time
 async def test_a_replica_whose_share_hangs_confirms_what_another_named_copy_holds(
     tmp_path, monkeypatch, store
 ):
-    monkeypatch.setattr(outside_copy, "SLOW_S", 0.01)
+    monkeypatch.setattr(copy_notes, "SLOW_S", 0.01)
     ours, theirs, _ = with_copies(tmp_path, 3)
     await change(store, "me", AuditEvent("priced"), [], [Put(layout.tariff(0), b"prices")])
     await OutsideCopy(theirs, store, store.clock).catch_up()
     is_back = threading.Event()
     monkeypatch.setattr(os, "fsync", lambda _: is_back.wait())
     try:
-        await OutsideCopy(ours, store, store.clock).before_confirming()
+        await confirm(ours, store)
     finally:
         is_back.set()

@@ -11,6 +11,8 @@ from lowmere.replica.config import ReplicaConfig
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
 from lowmere.store.backup import Backup, read_file, unpack
+from lowmere.store.client import Client
+from lowmere.store.copy_notes import until_confirmable
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.member_list import current_peers
@@ -23,6 +25,11 @@ def is_spare(config: ReplicaConfig) -> bool:
     """Whether nobody asked for this replica's copy, and other replicas hold every change too."""
     member = config.member
     return Path(str(config.outside_copy)) == _default_copy(member) and len(current_peers(member)) > 1
+
+
+async def before_confirming(config: ReplicaConfig, client: Client) -> None:
+    """Waits until a change that was just stored is copied. Raises Unavailable, unless our copy is a spare."""
+    await until_confirmable(client, config.member.name, None if is_spare(config) else config.outside_copy)
 
 
 def is_lost_spare(config: ReplicaConfig) -> bool:

@@ -93,13 +93,13 @@ class History:
             url = f"{peer.supervisor_url}/history/{segment.kind}/{segment.digest}"
             return await used.fetch(url, name=peer.name)
 
-    def source(self) -> Source:
+    def source(self, link: SupervisorClient | None = None) -> Source:
         """`fetch` for other threads. Call this in the running event loop."""
         loop = asyncio.get_running_loop()
 
         def fetch(segment: Segment) -> bytes | None:
             with contextlib.suppress(MissingHistory):
-                return asyncio.run_coroutine_threadsafe(self.fetch(segment), loop).result()
+                return asyncio.run_coroutine_threadsafe(self.fetch(segment, link), loop).result()
             return None
 
         return fetch

@@ -1,6 +1,6 @@
-"""Runs a replica: an etcd member under its supervisor, and the workers, relays, API and signer.
+"""Runs a replica: an etcd member under its supervisor, and the workers, relays, API, signer and copy.
 
-The last four are processes of their own, and are started again if they die or hang: see processes.py.
+The last five are processes of their own, and are started again if they die or hang: see processes.py.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from lowmere.replica.api.server import Api
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.history import keep_history
 from lowmere.replica.openadr.follower import follow_network_operator
+from lowmere.replica.outside_copy import keep_copy
 from lowmere.replica.prices.fetcher import fetch_prices
 from lowmere.replica.processes import Body, Child, PlannedStop, keep_running
 from lowmere.replica.relay.process import Relay
@@ -29,8 +30,8 @@ from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.etcd.supervisor import Supervisor
 
-# A process is killed after so many looks without a heartbeat. Nothing can stand in for the signer, or for a
-# relay until its farms give up. Other replicas do for a worker and the API, whose work may just be long.
+# A process is killed after so many looks without a heartbeat. Outcomes may wait for the signer or the copy,
+# and farms for a relay. Other replicas stand in for a worker and the API, whose work may just be long.
 PROMPT_LOOKS, PATIENT_LOOKS = 10, 45
 RELAY_NICENESS = 3  # In a storm of handshakes, etcd and the workers go first.
 # A full collection walks every connection and stops the event loop, so collections are made rare. Few objects
@@ -84,20 +85,23 @@ def run_replica(
     serve: Serve = serve_on_wall_clock,
     sign: Serve = sign_on_wall_clock,
     relay: Work = relay_on_wall_clock,
+    copy: Serve = keep_copy,
 ) -> None:
     """Run a replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
-        asyncio.run(_replica(config, work, serve, sign, relay))
+        asyncio.run(_replica(config, work, serve, sign, relay, copy))
 
 
-async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work) -> None:
+async def _replica(
+    config: ReplicaConfig, work: Work, serve: Serve, sign: Serve, relay: Work, copy: Serve
+) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task((stop := PlannedStop()).run())
         supervisor = Supervisor(config.member, NO_QUORUM if config.outside_copy else "")
         tasks.create_task(supervisor.run())
         while True:  # If the store may have gone back, everything passes the gate again.
-            serving = tasks.create_task(_serve(config, supervisor, stop, work, serve, sign, relay))
+            serving = tasks.create_task(_serve(config, supervisor, stop, work, serve, sign, relay, copy))
             await supervisor.store_may_be_older.wait()
             supervisor.store_may_be_older.clear()
             serving.cancel()
@@ -113,6 +117,7 @@ async def _serve(
     serve: Serve,
     sign: Serve,
     relay: Work,
+    copy: Serve,
 ) -> None:
     async with asyncio.TaskGroup() as tasks:
 
@@ -126,6 +131,7 @@ async def _serve(
 
         start("api", partial(serve, config), PATIENT_LOOKS)
         if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.
+            start("copy", partial(copy, config), PROMPT_LOOKS)
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
         for index in range(config.workers):
             start(f"worker-{index}", partial(work, config, index), PATIENT_LOOKS, _compile)

@@ -5,47 +5,59 @@ That makes the copies witnesses too: a store that lacks something in one has bee
 of old disks has no other way to tell. See start_gate.py.
 
 Each batch of changes is appended to the file. It is written whole only when the store may have become another
-one, or the file has; it is then first compared with the store. Either way, the file gives up old history only
-once the segment that holds it is beside it, and counts as written only once every segment that it names, and
-that can be had, is there.
+one, or the file has; it is then first compared with the store. Every outcome waits for the copies, so this
+has a process of its own, and tells the others how far it has got by a note in the store: see copy_notes.py.
 """
 
 import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.errors import Unavailable
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.copy_history import CopyHistory
 from lowmere.replica.copy_place import is_lost_spare, is_spare, mark_as_written
 from lowmere.replica.copy_place import read_copy as read_copy
 from lowmere.replica.copy_place import with_a_witness as with_a_witness
 from lowmere.replica.history import History
-from lowmere.runtime.clock import Clock
+from lowmere.replica.start_gate import until_all_have_compared
+from lowmere.runtime.clock import Clock, WallClock
 from lowmere.store import layout
-from lowmere.store.archiver import cut_from
 from lowmere.store.backup import Appended, Backup, check_values
-from lowmere.store.client import Client, Delete, Put, StoreUnavailable
-from lowmere.store.copy_notes import FRESH_S, CopyNote, is_in_a_named_copy, until_copied
+from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.copy_notes import FETCHING, FRESH_S, RETRY_S, WRITE_S, CopyNote, NoteWriter
 from lowmere.store.divergence import keep_if_it_has_more, may_lose
-from lowmere.store.follower import Batch, StoreFollower
-from lowmere.store.ordered_writes import OrderedWriter
+from lowmere.store.follower import Batch, Changes, StoreFollower
 from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
 from lowmere.store.recovery_marker import RecoveryMarker
-from lowmere.store.segments import Segment, SegmentFolder, Source, any_of, segments_in
+from lowmere.store.segments import Segment, Source, segments_in
 
 log = logging.getLogger(__name__)
 
 FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
-WRITE_S = 20.0  # less than a command waits for its answer
-SLOW_S = 2.0  # after which a change that waits for this copy looks for another that holds it
-RETRY_S = 0.25
+STORE_DEADLINE_S = 2.0
+SURVEY_REST = 500  # After listing the files of history, it waits so many times as long as that took.
 SCRUB_S = 3600.0  # between readings of the file, to find silent damage
 SCRUBS_OF_HISTORY = 168  # Each reads a part of the old history, and so many read it all.
 FOLD_BYTES = 2**20  # The file is folded once half of it is out of date, and at least this much.
+
+
+async def keep_copy(config: ReplicaConfig, clock: Clock | None = None) -> None:
+    """The body of the copy's process."""
+    member = config.member
+    client = Client(
+        member.local_client_url, member.tls.client(), STORE_DEADLINE_S, config.replica_list_cache()
+    )
+    try:
+        await until_all_have_compared(member)  # Until then the store may be older than the copy.
+        await OutsideCopy(config, client, clock or WallClock()).follow()
+    finally:
+        await client.close()
 
 
 class OutsideCopy:
@@ -54,134 +66,186 @@ class OutsideCopy:
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
-        self._history = SegmentFolder.beside(self._path)
+        self._history = CopyHistory(config)
         self._writing = asyncio.Lock()
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
+        self._must_read = False  # That write asks the store how far it has got, and not only the watch.
         self._store: StoreFollower | None = None
         self._log: RecordLog | None = None  # None unless the file holds just the follower's values
         self._outdated_bytes = 0  # in the file, roughly
         self._since_fold: list[bytes] | None = None  # what was appended since the present fold began
-        self._notes, self._has_news = OrderedWriter(client), asyncio.Event()
-        self._noted = CopyNote(0.0)
-
-    async def before_confirming(self) -> None:
-        """Waits until a change that was just stored is copied. Raises Unavailable, unless ours is a spare."""
-        if not is_spare(self._config):
-            await self._until_in_a_named_copy()
-        await until_copied(self._client)
-
-    async def _until_in_a_named_copy(self) -> None:
-        """Ours, unless it fails or hangs. One lost share must not fail commands while the others work."""
-        (own := asyncio.create_task(self.catch_up())).add_done_callback(_take_error)
-        try:
-            await asyncio.wait([own], timeout=SLOW_S)
-            if own.done() and not own.exception():
-                return
-            if not await is_in_a_named_copy(self._client, self._config.member.name):
-                await own
-        finally:
-            own.cancel()
+        self._notes = NoteWriter(client, config.member.name, partial(is_spare, config))
+        self._has_news, self._needs_history = asyncio.Event(), asyncio.Event()
+        self._history_failure = ""
 
     async def catch_up(self) -> None:
-        """Returns once the file holds every change that was stored before the call. Raises Unavailable."""
-        reason = "it timed out"
-        try:
-            async with asyncio.timeout(WRITE_S):
-                while True:
-                    if not self._next_write:
-                        self._next_write = asyncio.create_task(self._write_if_behind())
-                        self._next_write.add_done_callback(_take_error)
-                    try:
-                        # A write that is given up on keeps the lock, or it could later replace a newer file.
-                        return await asyncio.shield(self._next_write)
-                    except StoreUnavailable as error:  # as when a new replica list restarts etcd
-                        reason = str(error)
-                        await asyncio.sleep(RETRY_S)
-        except OSError as error:
-            reason = error.strerror or str(error) or reason
-        except Exception as error:  # Whatever a thief has stored, the API must go on.
-            reason = f"a record in the store can't be read ({error!r})"
-        raise Unavailable(f"can't bring `outside_copy` ({self._path}) up to date: {reason}") from None
+        """Returns once the file holds every earlier change, and has its history. Raises Unavailable."""
+        await self._write(must_read=True)
+        await self._fill()
+        await self._notes.flush()
 
     async def follow(self) -> None:
         """Keeps the file up to date, until cancelled."""
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_filled())
                 tasks.create_task(self._keep_folded())
                 tasks.create_task(self._keep_scrubbed())
                 await self._keep_up()
         finally:
+            self._notes.close()
             if self._store:
                 self._store.close()
 
     async def _keep_up(self) -> None:
         told = ""
         while True:
+            began_s, has_news = time.time(), self._has_news.is_set()
             self._has_news.clear()
             try:
-                await self.catch_up()
+                await self._write(must_read=not has_news)
                 told = ""
             except Unavailable as error:
                 if told != (told := str(error)):
                     log.error("%s", error)
-                with contextlib.suppress(StoreUnavailable):
-                    await self._note(CopyNote(time.time(), failure=told))
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(FOLLOW_S):
-                    await self._has_news.wait()
+                self._notes.write(CopyNote(began_s, failure=told))
+            await _wait(self._has_news, FOLLOW_S)
 
-    async def _note(self, note: CopyNote) -> None:
-        self._noted = CopyNote(0.0)  # If this fails it is noted again, since an outcome may be waiting.
-        name = self._config.member.name
-        key = layout.LASTING_COPIES + name
-        kind = Delete(key) if is_spare(self._config) else Put(key, b"")
-        await self._notes.txn((), [Put(layout.COPIES + name, encode(note)), kind])
-        self._noted = note
+    async def _write(self, must_read: bool) -> None:
+        """Appends what the watch has told, or with `must_read`, all that is stored. Raises Unavailable."""
+        reason = "it timed out"
+        with self._as_unavailable():
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(WRITE_S):
+                    while True:
+                        self._must_read |= must_read
+                        if not self._next_write:
+                            self._next_write = asyncio.create_task(self._write_if_behind())
+                            self._next_write.add_done_callback(_take_error)
+                        try:
+                            # A write that is given up on keeps the lock, or it could replace a newer file.
+                            return await asyncio.shield(self._next_write)
+                        except StoreUnavailable as error:  # as when a new replica list restarts etcd
+                            reason, must_read = str(error), True
+                            await asyncio.sleep(RETRY_S)
+            raise OSError(reason)
+
+    @contextlib.contextmanager
+    def _as_unavailable(self) -> Iterator[None]:
+        try:
+            yield
+            return
+        except OSError as error:
+            reason = error.strerror or str(error)
+        except Exception as error:  # Whatever a thief has stored, the process must go on.
+            reason = f"a record in the store can't be read ({error!r})"
+        raise Unavailable(f"can't bring `outside_copy` ({self._path}) up to date: {reason}") from None
 
     async def _write_if_behind(self) -> None:
         async with self._writing:
-            self._next_write = None
-            if not (store := self._store) or store.has_ended:
-                store = self._store = StoreFollower(self._client, True, self._has_news.set)
+            self._next_write, must_read, self._must_read = None, self._must_read, False
+            if not (store := self._store) or not await store.resume():
+                asked = layout.ASKED_COPIES + self._config.member.name
+                store = self._store = StoreFollower(self._client, True, self._has_news.set, asked)
                 self._log = None
-            gap, batch = store.gap, await store.advance()
+            gap, batch = store.gap, await store.advance(must_read)
             written, self._log = self._log, None
             if layout.SETTINGS not in store.values or _is_restoring(store.gap):
                 return
-            fetched = any_of([cut_from(batch.replaced), (history := History(self._config)).source()])
-            source = self._history.filled_from(fetched)
-            if written and store.gap == gap and await asyncio.to_thread(self._append, written, batch, source):
-                self._log = written
-            else:
-                new = await asyncio.to_thread(self._replace, backup := self._backup_of(store), source)
-                had = any_of([history.disk.read, _until_it_lacks_one(fetched)])
-                await asyncio.to_thread(lambda: self._history.fill(segments_in(backup.values), had))
-                self._log = new
-            noted = self._noted
-            is_stale = noted.failure or abs(time.time() - noted.time_s) > FRESH_S / 2
-            if is_stale or self._log is not written or noted.revision < store.awaited_revision:
-                with contextlib.suppress(StoreUnavailable):
-                    await self._note(CopyNote(time.time(), store.revision))
+            check_values(batch.changes)
+            may_append = written and store.gap == gap and not may_lose(batch)
+            if not (may_append and await self._append(written, self._history.hold_back_moves(batch))):
+                await self._write_whole(store, batch)
+            self._outdated_bytes += sum(len(key) + len(old) for key, old in batch.replaced.items())
+            if self._history.held_back or self._history.lacking:
+                self._needs_history.set()
+            if self._log is not written or self._notes.is_due(store.awaited_revision):
+                self._note(store)
+
+    def _note(self, store: StoreFollower) -> None:
+        if self._history_failure:
+            self._notes.write(CopyNote(time.time(), failure=self._history_failure))
+        else:
+            self._notes.write(CopyNote(time.time(), store.revision, FETCHING * bool(self._history.lacking)))
 
     def _backup_of(self, store: StoreFollower) -> Backup:
         return Backup(self._config.member.cluster_id, self._clock.now_s(), dict(store.values))
 
-    def _append(self, written: RecordLog, batch: Batch, source: Source) -> bool:
+    async def _append(self, written: RecordLog | None, changes: Changes) -> bool:
         """Returns False if the file must be compared with the store first."""
-        check_values(batch.changes)
-        if may_lose(batch) or not (written.is_intact() and self._history.path.is_dir()):
-            return False
-        if not all(map(source, segments_in(key for key, new in batch.changes.items() if new is not None))):
-            return False
-        if batch.changes:
-            try:
-                written.append(record := encode(Appended(self._clock.now_s(), batch.changes)))
-            except Replaced:
+        records = [encode(Appended(self._clock.now_s(), changes))] if changes else []
+
+        def append() -> bool:
+            if not (written and written.is_intact() and self._history.folder.path.is_dir()):
                 return False
-            self._outdated_bytes += sum(len(key) + len(old) for key, old in batch.replaced.items()) + 100
-            if self._since_fold is not None:
-                self._since_fold.append(record)
+            with contextlib.suppress(Replaced):
+                if records:
+                    written.append(*records)
+                return True
+            return False
+
+        self._log = None
+        if not await asyncio.to_thread(append):
+            return False
+        self._log = written
+        self._outdated_bytes += 100 * len(records)
+        if self._since_fold is not None:
+            self._since_fold += records
         return True
+
+    async def _write_whole(self, store: StoreFollower, batch: Batch) -> None:
+        fetch, loop = History(self._config).source(), asyncio.get_running_loop()
+
+        def fetched(segment: Segment) -> bytes | None:
+            """The comparison needs another replica's file, for which no outcome must wait."""
+            loop.call_soon_threadsafe(self._notes.write, CopyNote(time.time(), failure=FETCHING))
+            return fetch(segment)
+
+        source = self._history.source(batch.replaced, fetched)
+        new = await asyncio.to_thread(self._replace, self._backup_of(store), source)
+        self._history.start_afresh()
+        await self._history.survey(store.values)
+        self._log = new
+
+    async def _keep_filled(self) -> None:
+        """Saves each new segment, and any whose file has gone, beside the copy."""
+        survey_s = 0.0
+        while True:
+            await _wait(self._needs_history, FOLLOW_S)
+            self._needs_history.clear()
+            async with self._writing:
+                if not (self._store and self._log):
+                    continue
+            if (began_s := time.monotonic()) >= survey_s:
+                await self._history.survey(self._store.values)
+                survey_s = began_s + SURVEY_REST * (time.monotonic() - began_s)
+            try:
+                await self._fill()
+            except Unavailable as error:
+                log.log(logging.DEBUG if self._history_failure == str(error) else logging.ERROR, "%s", error)
+                self._history_failure = str(error)
+                self._notes.write(CopyNote(time.time(), failure=str(error)))
+                await asyncio.sleep(FOLLOW_S)
+
+    async def _fill(self) -> None:
+        """Saves the segments that are wanted beside the copy, which then follows their moves."""
+        history = self._history
+        held, moves = history.held_back, dict(history.held_back)
+        if not (moves or history.lacking or self._history_failure):
+            return
+        self._has_news.set()  # so that what it lacks is noted
+        with self._as_unavailable():
+            await asyncio.to_thread(self._path.stat)  # A bare mount point would take the files too.
+            has_all = await history.fill(moves)
+            async with self._writing:
+                if self._store and held is history.held_back:  # Otherwise it has been written whole.
+                    values = self._store.values
+                    self._outdated_bytes += sum(len(key) + len(held.pop(key) or b"") for key in moves)
+                    await self._append(
+                        self._log if has_all else None, {key: values.get(key) for key in moves}
+                    )
+        self._history_failure = ""
+        await self._write(must_read=False)
 
     def _replace(self, backup: Backup, source: Source) -> RecordLog:
         """A file with anything that the store lacks is kept under another name."""
@@ -195,6 +259,7 @@ class OutsideCopy:
         (written := RecordLog(self._path, encode(backup))).put_in_place()
         self._outdated_bytes = 0
         mark_as_written(self._config)
+        self._history.folder.make()
         return written
 
     async def scrub(self, turn: int) -> None:
@@ -210,7 +275,7 @@ class OutsideCopy:
                     self._has_news.set()
         segments = segments_in(store.values)
         due = [each for each in segments if (int(each.digest, 16) - turn) % SCRUBS_OF_HISTORY == 0]
-        mended = self._history.filled_from(History(self._config).source())
+        mended = self._history.folder.filled_from(History(self._config).source())
         await asyncio.to_thread(lambda: [bool(mended(each)) for each in due])
 
     async def _keep_scrubbed(self) -> None:
@@ -236,7 +301,7 @@ class OutsideCopy:
     async def _fold(self) -> None:
         """Replaces the file with a shorter one. Changes are appended to the old one while that is written."""
         async with self._writing:
-            if not (self._store and (written := self._log)):
+            if not (self._store and (written := self._log)) or self._history.held_back:
                 return
             backup, since = self._backup_of(self._store), list[bytes]()
             self._since_fold, outdated_bytes = since, self._outdated_bytes
@@ -256,20 +321,10 @@ def _take_error(task: asyncio.Task[None]) -> None:
         task.exception()
 
 
-def _until_it_lacks_one(source: Source) -> Source:
-    """The source, which is asked nothing more once it has lacked a segment.
-
-    Changes wait meanwhile, and each such request waits for any replica that hangs. `History` keeps asking.
-    """
-    has_all = True
-
-    def read(segment: Segment) -> bytes | None:
-        nonlocal has_all
-        data = source(segment) if has_all else None
-        has_all = bool(data)
-        return data
-
-    return read
+async def _wait(event: asyncio.Event, most_s: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(most_s):
+            await event.wait()
 
 
 def _is_restoring(gap: bytes) -> bool:

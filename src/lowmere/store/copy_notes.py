@@ -7,18 +7,25 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Collection, Iterator
+from typing import NoReturn
 
 from msgspec import Struct
 
-from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.codec import Malformed, decode, encode
+from lowmere.errors import Unavailable
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
-from lowmere.store.notices import keep_watching
+from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, revision_of, under
+from lowmere.store.notices import AGAIN_S
+from lowmere.store.ordered_writes import OrderedWriter
 
 CHANGE_S = 5.0  # The change is in force meanwhile.
+WRITE_S = 20.0  # for one write of a copy; less than a command waits for its answer
+SLOW_S = 2.0  # after which a change that waits for its replica's copy looks for another that holds it
+RETRY_S = 0.25
 LOOK_S = 0.25  # between reads of the notes, should the watch on them fail
 COPY_S = 20.0  # that an outcome waits for the outside copies, after which a slow one is failing
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
+FETCHING = "it is fetching files of history"  # the one failure that ends by itself
 
 
 class CopyNote(Struct, frozen=True):
@@ -26,10 +33,59 @@ class CopyNote(Struct, frozen=True):
 
     time_s: float
     revision: int = 0  # up to which the copy holds every change
-    failure: str = ""  # why it can't be written
+    failure: str = ""  # why it can't be written, or is not whole
+
+    @property
+    def is_working(self) -> bool:
+        """Whether changes are being appended to the copy. It may still lack old history."""
+        return not self.failure or self.revision > 0
 
 
-def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
+Notes = dict[str, CopyNote]  # by replica
+
+
+class NoteWriter:
+    """Stores one replica's latest note, while its copy goes on with the next append."""
+
+    def __init__(self, client: Client, name: str, is_spare: Callable[[], bool]) -> None:
+        self._writer, self._name, self._is_spare = OrderedWriter(client), name, is_spare
+        self._latest = CopyNote(0.0)  # that is stored, or on its way
+        self._storing: asyncio.Task[None] | None = None
+
+    def is_due(self, awaited_revision: int) -> bool:
+        """Whether the latest note is a failure, is getting old, or lacks a revision that is awaited."""
+        note = self._latest
+        is_old = abs(time.time() - note.time_s) > FRESH_S / 2
+        return bool(note.failure) or is_old or note.revision < awaited_revision
+
+    def write(self, note: CopyNote) -> None:
+        """Begins to store a note, in place of any that still waits."""
+        self._latest = note
+        if not self._storing or self._storing.done():
+            self._storing = asyncio.create_task(self._store())
+
+    async def flush(self) -> None:
+        """Returns once the latest note is stored, or that has failed."""
+        if self._storing:
+            await asyncio.shield(self._storing)
+
+    def close(self) -> None:
+        """Gives up any note that is on its way."""
+        if self._storing:
+            self._storing.cancel()
+
+    async def _store(self) -> None:
+        note, lasting = None, layout.LASTING_COPIES + self._name
+        while note is not self._latest:
+            note, kind = self._latest, Delete(lasting) if self._is_spare() else Put(lasting, b"")
+            try:
+                await self._writer.txn((), [Put(layout.COPIES + self._name, encode(note)), kind])
+            except StoreUnavailable:
+                if note is self._latest:  # It is noted again after the next append.
+                    note = self._latest = CopyNote(0.0)
+
+
+def fresh_notes(items: list[Item]) -> Notes:
     """The notes, by replica, of those that still keep a copy."""
     notes = {}
     for item in items:
@@ -38,11 +94,59 @@ def fresh_notes(items: list[Item]) -> dict[str, CopyNote]:
     return {name: note for name, note in notes.items() if abs(time.time() - note.time_s) < FRESH_S}
 
 
+async def until_confirmable(client: Client, own_name: str, own_path: str | None) -> None:
+    """Waits until a change that was just stored is copied. `own_path` is None for a spare.
+
+    Raises Unavailable if our copy is a named one, and no named copy holds the change.
+    """
+    with watching_notes(client):
+        if own_path:
+            await _until_in_a_named_copy(client, own_name, own_path)
+        await until_copied(client)
+
+
+async def _until_in_a_named_copy(client: Client, own_name: str, own_path: str) -> None:
+    """Ours, unless it fails or hangs. One lost share must not fail commands while the others work."""
+    own = asyncio.create_task(_failure_of_own(client, own_name, own_path))
+    try:
+        await asyncio.wait([own], timeout=SLOW_S)
+        if (own.done() and not own.result()) or await _is_in_a_named_copy(client, own_name):
+            return
+        if failure := await own:
+            raise Unavailable(failure)
+    finally:
+        own.cancel()
+
+
+async def _failure_of_own(client: Client, name: str, path: str) -> str:
+    """Has our copy take all that is stored, and returns why it can't; "" once it has."""
+    reason, asked_s = "it timed out", time.time()
+
+    def is_answered(notes: Notes) -> bool:
+        nonlocal reason
+        note = notes.get(name, CopyNote(0.0))
+        if note.failure == FETCHING:
+            reason = FETCHING
+            return False
+        return note.time_s >= asked_s if note.failure else note.revision >= revision
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(WRITE_S):
+            while True:
+                try:
+                    revision = (await client.txn((), [Put(layout.ASKED_COPIES + name, b"")])).revision
+                    return (await _until(client, revision, is_answered))[name].failure
+                except StoreUnavailable as error:  # as when a new replica list restarts etcd
+                    reason = str(error)
+                    await asyncio.sleep(RETRY_S)
+    return f"can't bring `outside_copy` ({path}) up to date: {reason}"
+
+
 async def until_copied(client: Client) -> None:
     """Waits a few seconds at most, until most of the copies that can be written hold every change so far."""
 
-    def is_copied(notes: dict[str, CopyNote]) -> bool:
-        working = [each for each in notes.values() if not each.failure]
+    def is_copied(notes: Notes) -> bool:
+        working = [each for each in notes.values() if each.is_working]
         return not working or 2 * sum(each.revision >= revision for each in working) > len(working)
 
     with contextlib.suppress(StoreUnavailable, TimeoutError):
@@ -50,7 +154,7 @@ async def until_copied(client: Client) -> None:
             notices, notes = await client.read(Get(layout.NOTICE), under(layout.COPIES))
             revision = revision_of(notices)
             if not is_copied(fresh_notes(notes)):
-                await _until(client, is_copied)
+                await _until(client, revision, is_copied)
 
 
 async def require_in_a_lone_copy(client: Client) -> None:
@@ -59,19 +163,19 @@ async def require_in_a_lone_copy(client: Client) -> None:
     if len(notes := fresh_notes(stored)) == 1:
         (note,), revision = notes.values(), revision_of(notices)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(0 if note.failure else CHANGE_S):
-                await _until(client, lambda notes: any(each.revision >= revision for each in notes.values()))
+            async with asyncio.timeout(CHANGE_S if note.is_working else 0):
+                await _until(client, revision, lambda notes: _reach(notes, revision))
                 return
         raise StoreUnavailable("the outside copy does not hold the last change")
 
 
-async def is_in_a_named_copy(client: Client, own_name: str) -> bool:
+async def _is_in_a_named_copy(client: Client, own_name: str) -> bool:
     """Whether another replica's named copy holds every change so far. It waits a few seconds for that."""
 
-    def working(notes: dict[str, CopyNote]) -> list[CopyNote]:
+    def working(notes: Notes) -> list[CopyNote]:
         return [note for name, note in notes.items() if name in others and not note.failure]
 
-    def is_held(notes: dict[str, CopyNote]) -> bool:
+    def is_held(notes: Notes) -> bool:
         return any(each.revision >= revision for each in working(notes))
 
     with contextlib.suppress(StoreUnavailable, TimeoutError):
@@ -79,7 +183,7 @@ async def is_in_a_named_copy(client: Client, own_name: str) -> bool:
             notices, named = await client.read(Get(layout.NOTICE), under(layout.LASTING_COPIES))
             revision = revision_of(notices)
             others = {each.key.removeprefix(layout.LASTING_COPIES) for each in named} - {own_name}
-            return is_held(await _until(client, lambda notes: is_held(notes) or not working(notes)))
+            return is_held(await _until(client, revision, lambda notes: is_held(notes) or not working(notes)))
     return False
 
 
@@ -89,13 +193,17 @@ async def until_held(client: Client, revision: int, signers: Collection[str], ow
     It knows that its own has a copy, and a lone one's must hold it. Raises StoreUnavailable.
     """
 
-    def is_held(notes: dict[str, CopyNote]) -> bool:
+    def is_held(notes: Notes) -> bool:
         notes = {own_name: CopyNote(0.0)} | notes
-        working = {name: note for name, note in notes.items() if not note.failure}
+        working = {name: note for name, note in notes.items() if note.is_working}
         enough = max(len(working.keys() & signers), bool(working)) if len(signers) > 1 else 1
         return sum(each.revision >= revision for each in working.values()) >= enough
 
-    await _until(client, is_held)
+    await _until(client, revision, is_held)
+
+
+def _reach(notes: Notes, revision: int) -> bool:
+    return any(each.revision >= revision for each in notes.values())
 
 
 class _NoteWatch:
@@ -103,22 +211,39 @@ class _NoteWatch:
 
     def __init__(self, client: Client) -> None:
         self.users = 0
-        self.waiters: dict[asyncio.Event, Callable[[dict[str, CopyNote]], bool]] = {}
-        self.notes: dict[str, Item] = {}  # by key, as last read or watched. No other voter confirms a watch.
-        self.task = asyncio.create_task(keep_watching(client, under(layout.COPIES), self._wake))
+        self.waiters: dict[asyncio.Event, Callable[[Notes], bool]] = {}
+        self.notes: Notes | None = None  # all of them, if a read has been made since the watch opened
+        self._items: dict[str, Item] | None = None  # by key, while the watch is open
+        self._client = client
+        self.task = asyncio.create_task(self._keep_watching())
 
-    def _wake(self, notes: list[Item]) -> None:
-        if not notes:  # It may now be another store, with lower revisions.
-            self.notes.clear()
-        self.take(notes)
+    async def _keep_watching(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(StoreUnavailable):
+                await self._client.watch_events(under(layout.COPIES), 0, self._on_events)
+            self._items = self.notes = None  # It may now be another store, with lower revisions.
+            await asyncio.sleep(AGAIN_S)
+
+    def _on_events(self, written: list[Item], _: int) -> None:
+        self._items = {} if self._items is None else self._items
+        self._take(self._items, written, is_whole=self.notes is not None)
         for has_news, is_enough in self.waiters.items():
-            if not notes or is_enough(fresh_notes(list(self.notes.values()))):
+            if self.notes is None or is_enough(self.notes):
                 has_news.set()
 
-    def take(self, notes: list[Item]) -> None:
-        for each in notes:
-            if each.revision > self.notes.setdefault(each.key, each).revision:
-                self.notes[each.key] = each
+    async def read(self) -> Notes:
+        """The notes as they are stored now."""
+        items = self._items
+        (found,) = await self._client.read(under(layout.COPIES))
+        if items is not None and items is self._items:
+            self._take(items, found, is_whole=True)
+        return fresh_notes(found)
+
+    def _take(self, items: dict[str, Item], news: list[Item], is_whole: bool) -> None:
+        items |= {
+            each.key: each for each in news if each.revision > items.setdefault(each.key, each).revision
+        }
+        self.notes = fresh_notes(list(items.values())) if is_whole else None
 
 
 _watches: dict[Client, _NoteWatch] = {}  # while they have users
@@ -137,17 +262,22 @@ def watching_notes(client: Client) -> Iterator[_NoteWatch]:
             _watches.pop(client).task.cancel()
 
 
-async def _until(client: Client, is_enough: Callable[[dict[str, CopyNote]], bool]) -> dict[str, CopyNote]:
-    """The notes, once they are enough. They are read at once, and again whenever the watch says so."""
+async def _until(client: Client, revision: int, is_enough: Callable[[Notes], bool]) -> Notes:
+    """The notes, once they are enough. They are read only if the watch can't tell, or stays silent.
+
+    A watch may lag. But one that has brought a note of `revision` has brought all that were stored before it.
+    """
     with watching_notes(client) as watch, contextlib.ExitStack() as stack:
         watch.waiters[has_news := asyncio.Event()] = is_enough
         stack.callback(watch.waiters.pop, has_news)
+        has_news.set()
         while True:
+            notes, is_silent = watch.notes, not has_news.is_set()
             has_news.clear()
-            (notes,) = await client.read(under(layout.COPIES))
-            if is_enough(fresh := fresh_notes(notes)):
-                return fresh
-            watch.take(notes)
+            if notes is None or is_silent or (is_enough(notes) and not _reach(notes, revision)):
+                notes = await watch.read()
+            if is_enough(notes):
+                return notes
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_S):
                     await has_news.wait()

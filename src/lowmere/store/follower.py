@@ -6,7 +6,9 @@ of key is backed up without anyone's care.
 """
 
 import asyncio
+import contextlib
 import itertools
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -25,6 +27,7 @@ WORKING = (
 )
 EVERY_KEY = Get("\0", chr(0x10FFFF))  # so that the watch tells of every revision
 CONFIRMED_KEYS = 64
+REPLAYED = 8  # of the watch's last replies, which a new watch must repeat to show that the store is the same
 _COMING = layout.COMING_VOTES + layout.VOTES
 
 Changes = dict[str, bytes | None]  # by key; None is a deletion
@@ -41,42 +44,83 @@ class StoreFollower:
     """Holds the store's lasting values. Create it inside a running event loop, and close it.
 
     `with_coming_votes` counts those that wait for the outside copies as stored. `on_awaited` is called at
-    each such vote, at each change, and when the watch ends.
+    each such vote, at each change, at each write of `awaited_key`, and when the watch ends.
     """
 
     def __init__(
-        self, client: Client, with_coming_votes: bool = False, on_awaited: Callable[[], None] = lambda: None
+        self,
+        client: Client,
+        with_coming_votes: bool = False,
+        on_awaited: Callable[[], None] = lambda: None,
+        awaited_key: str = layout.NOTICE,
     ) -> None:
         self.values: dict[str, bytes] = {}  # Only `advance` changes these three.
         self.gap = b""  # the marker of the last restore or recovery
         self.revision = 0
         self.awaited_revision = 0  # of the last change or coming vote that the watch has seen
         self._client, self._with_coming_votes, self._on_awaited = client, with_coming_votes, on_awaited
-        self._is_read = False
+        self._awaited_keys, self._is_read = (layout.NOTICE, awaited_key), False
         self._pending: Changes = {}
         self._seen_revision, self._last_put = -1, layout.NOTICE
         self._has_moved = asyncio.Event()
-        self._watch = asyncio.create_task(client.watch_events(EVERY_KEY, 0, self._on_events))
+        self._recent = deque[list[Item]](maxlen=REPLAYED)
+        self._open_watch(0, self._on_events)
+
+    def _open_watch(self, after_revision: int, on_events: Callable[[list[Item], int], None]) -> None:
+        self._watch = asyncio.create_task(self._client.watch_events(EVERY_KEY, after_revision, on_events))
         self._watch.add_done_callback(self._on_end)
 
     @property
     def has_ended(self) -> bool:
-        """Whether its watch has. The store may since have become another, so it takes a new follower."""
+        """Whether its watch has."""
         return self._watch.done()
 
     def close(self) -> None:
         """Ends the watch."""
         self._watch.cancel()
 
-    async def advance(self) -> Batch:
+    async def resume(self) -> bool:
+        """Opens an ended watch again where it stopped, as after an election. Raises StoreUnavailable.
+
+        Returns False if the store has forgotten that revision, or has become another, which a rollback or a
+        recovery makes it. That takes a new follower.
+        """
+        if not self.has_ended:
+            return True
+        last, seen = [*itertools.chain(*self._recent)], self._seen_revision
+        if not last or await self._stored_revision() < seen:
+            return False
+        replayed = list[Item]()
+
+        def on_events(items: list[Item], revision: int) -> None:
+            replayed.extend(each for each in items if each.revision <= seen)
+            self._on_events(items, revision)
+
+        self._recent.clear()
+        self._seen_revision = -1
+        self._open_watch(last[0].revision - 1, on_events)
+        with contextlib.suppress(StoreUnavailable):
+            await self._reach(seen)
+            if replayed == last:
+                return True
+        self.close()
+        return False
+
+    async def _stored_revision(self) -> int:
+        return (await self._client.txn((), [Get(layout.NOTICE)])).revision
+
+    async def advance(self, must_read: bool = True) -> Batch:
         """Brings the values up to a revision no earlier than the call. Raises StoreUnavailable.
 
+        Without `must_read` that is only as far as the watch has told, which saves a read.
         The first call reads them all, and its batch holds only what changed meanwhile.
         """
+        must_read = must_read or not self._is_read
         if not self._is_read:
             await self._reach(0)
             await self._read_whole()
-        await self._reach((await self._client.txn((), [Get(layout.NOTICE)])).revision)
+        if must_read:
+            await self._reach(await self._stored_revision())
         changes, revision, self._pending = self._pending, self._seen_revision, {}
         try:
             await self._confirm(changes)
@@ -134,9 +178,11 @@ class StoreFollower:
                 self._pending[key.removeprefix(layout.COMING_VOTES)] = value
             elif _lasts(key) or key == layout.GAP:
                 self._pending[key] = value
-            if item.writes and (key == layout.NOTICE or key.startswith(_COMING)):
+            if item.writes and (key in self._awaited_keys or key.startswith(_COMING)):
                 self.awaited_revision = item.revision
                 self._on_awaited()
+        if items:
+            self._recent.append(items)
         self._seen_revision = revision
         self._has_moved.set()
 

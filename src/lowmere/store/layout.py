@@ -40,6 +40,7 @@ notes/logouts/LOGIN   empty; its revision is that of the last logout. If it is l
 notes/alarms          when each present alarm began; likewise
 notes/copies/R        how far each replica's outside copy has got; likewise
 notes/lasting/R       empty; that copy is a named one, which outlives the replica's machine; likewise
+notes/asked/R         empty; a command waits for that copy to hold its revision; likewise
 notes/held/KEY/R      that a replica has saved a segment whose keys are still in the store; likewise
 notes/lacking/R       how many segments a replica's disk lacks; likewise
 notes/coming/VOTE     a vote that will complete a majority, until outside copies hold it; likewise
@@ -98,6 +99,7 @@ NOTES = ROOT + "notes/"
 MOVED = NOTES + "moved"
 COPIES = NOTES + "copies/"
 LASTING_COPIES = NOTES + "lasting/"
+ASKED_COPIES = NOTES + "asked/"
 COMING_VOTES = NOTES + "coming"  # then the vote's own key
 HELD = NOTES + "held"  # then the segment's own key
 LACKING = NOTES + "lacking/"

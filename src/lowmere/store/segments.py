@@ -207,13 +207,14 @@ class SegmentFolder:
 
         return read
 
-    def fill(self, segments: Iterable[Segment], source: Source) -> None:
-        """Makes the folder, and saves each of these segments that has no file yet, if `source` has it."""
-        _make_folder(self.path)
+    def missing(self, segments: Iterable[Segment]) -> set[Segment]:
+        """Those of the segments that have no file here."""
         present = self.digests()
-        for segment in segments:
-            if segment.digest not in present and (data := source(segment)):
-                self.write(segment, data)
+        return {each for each in segments if each.digest not in present}
+
+    def make(self) -> None:
+        """Makes the folder, unless it is there."""
+        _make_folder(self.path)
 
     def digests(self) -> set[str]:
         """Of the segments that have a file."""

@@ -170,7 +170,7 @@ class Breakpoint(Struct, frozen=True):
 
 
 class WorkerHello(ControlMessage, frozen=True):
-    """The first message of a replica's worker, API or signer."""
+    """The first message of a replica's worker, API, signer or copy."""
 
     replica: int
 

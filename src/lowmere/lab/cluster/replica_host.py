@@ -25,7 +25,7 @@ from lowmere.lab.cluster.partition_proxy import LINKS_PROXY_HOST
 from lowmere.replica.api.server import Api
 from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.replica.launcher import run_replica
-from lowmere.replica.outside_copy import with_a_witness
+from lowmere.replica.outside_copy import keep_copy, with_a_witness
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.relay.process import Relay
 from lowmere.replica.signer.signing import run_signer
@@ -52,7 +52,7 @@ class PacedProcess:
 
     def __init__(self, runner: control.Channel, tick: control.Tick) -> None:
         self.clock = MachineClock(tick.now_s)
-        self.worker: Worker | None = None  # unless this is the API's process or the signer's
+        self.worker: Worker | None = None  # unless this is the API's, the signer's or the copy's process
         self._runner, self._released = runner, asyncio.Event()
         self._load_steps_kw: dict[str, float] = {}
         self._seen: WeakSet[Owner] = WeakSet()
@@ -177,6 +177,11 @@ async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
     await _paced(address, replica, lambda paced: run_signer(config, paced.clock))
 
 
+async def copy(address: str, replica: int, config: ReplicaConfig) -> None:
+    """Keep the replica's outside copy, on the runner's clock."""
+    await _paced(address, replica, lambda paced: keep_copy(config, paced.clock))
+
+
 async def _paced(
     address: str, replica: int, body: Callable[[PacedProcess], Coroutine[None, None, None]]
 ) -> None:
@@ -197,4 +202,5 @@ if __name__ == "__main__":
     if "copy" in sys.argv[4:]:
         replica_config = with_a_witness(replica_config)
     place = sys.argv[1], int(sys.argv[2])
-    run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place), relay)
+    bodies = partial(work, *place), partial(serve, *place), partial(sign, *place)
+    run_replica(replica_config, *bodies, relay, partial(copy, *place))

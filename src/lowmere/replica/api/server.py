@@ -45,9 +45,9 @@ from lowmere.replica.api.roster_change import Misfit
 from lowmere.replica.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route, TooLarge
 from lowmere.replica.api.usual_reads import usual_reads
 from lowmere.replica.config import ReplicaConfig
+from lowmere.replica.copy_place import before_confirming
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
 from lowmere.replica.monitoring.notes import keep_notes
-from lowmere.replica.outside_copy import OutsideCopy
 from lowmere.replica.ownership.heartbeat import WrongClock, check_clock
 from lowmere.replica.start_gate import until_all_have_compared
 from lowmere.runtime.clock import Clock
@@ -113,7 +113,6 @@ class Api:
         self._monitor = Monitor(config, clock)
         self._logins = Logins(self._client, self._monitor, Path(config.member.data_dir) / "operators")
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
-        self._copy = OutsideCopy(config, self._client, clock) if config.outside_copy else None
         self._gate_open, self._homes = asyncio.Event(), Homes()
 
     async def run(self, *chores: Chore) -> None:
@@ -152,8 +151,6 @@ class Api:
                 tasks.create_task(keep_notes(self._config, self._monitor))
                 for chore in (_remember_farms_keys, *chores):
                     tasks.create_task(chore(self._config, self._client, self._clock))
-                if self._copy:
-                    tasks.create_task(self._copy.follow())
         finally:
             await runner.cleanup()
             await self._monitor.close()
@@ -216,8 +213,8 @@ class Api:
             raise
         if route.method == "GET":
             await self._who(route, request, store)
-        elif self._copy and _confirms_a_change(route, request, answer):
-            await self._copy.before_confirming()
+        elif self._config.outside_copy and _confirms_a_change(route, request, answer):
+            await before_confirming(self._config, self._client)
         return answer
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
