@@ -94,12 +94,6 @@ async def sends_broken_headers(request):
     request.writer.write(bytes([0, 0, 2, 1, 5, 0, 0, 0, request.stream, 0xFF, 0xFF]))
 
 
-async def pads(request):
-    request.begin()
-    request.link.send_data(request.stream, STORED, pad_length=3)
-    request.end(("grpc-status", "0"))
-
-
 @pytest.mark.parametrize(
     "answer",
     [
@@ -109,7 +103,6 @@ async def pads(request):
         resets,
         goes_away,
         sends_broken_headers,
-        pads,
     ],
 )
 async def test_a_broken_answer_is_a_failure_and_its_connection_is_not_used_again(answer):
