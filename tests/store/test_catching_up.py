@@ -30,13 +30,14 @@ from lowmere.replica.api.routes import RequestContext
 from lowmere.replica.config import ReplicaConfig, read_replica_config
 from lowmere.replica.copy_place import before_confirming
 from lowmere.replica.outside_copy import OutsideCopy, read_copy, with_a_witness
+from lowmere.replica.owner.roster_sync import RosterSync
 from lowmere.replica.start_gate import catch_up, until_all_have_compared
 from lowmere.runtime.config import BadConfig
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store, save
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
-from lowmere.store.copy_notes import CopyNote
+from lowmere.store.copy_notes import CopyNote, NoteWriter
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.feeder_log import Tip, withdraw_future_rounds
 from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
@@ -270,6 +271,21 @@ async def test_a_farms_new_keys_are_not_let_in_while_a_lone_replicas_copy_fails(
     store.put(layout.COPIES + "a", encode(CopyNote(time.time(), failure="it is gone")))
     with pytest.raises(StoreUnavailable, match="outside copy"):
         await store.admits(latest.claim)
+    store.roster_sync = RosterSync(store, "north", {})
+    with pytest.raises(StoreUnavailable, match="outside copy"):  # nor by the next owner
+        await store.admits(latest.claim)
+
+
+async def test_keys_that_a_lone_copy_took_before_it_failed_are_let_in_by_the_next_owner():
+    latest = Folder(given_up := Folder())
+    store = Scene(given_up.claim)
+    assert await store.admits(latest.claim)
+    store.put(layout.COPIES + "a", encode(CopyNote(time.time(), store.revision_of(layout.NOTICE))))
+    await change(store, "me", AuditEvent("a later change"), [], [Put(layout.FeederKeys("south").caps, b"")])
+    (restarted := NoteWriter(store, "a", lambda: False)).write(CopyNote(time.time(), failure="it is gone"))
+    await restarted.flush()
+    store.roster_sync = RosterSync(store, "north", {})
+    assert await store.admits(latest.claim)
 
 
 async def test_a_replica_with_no_copy_waits_for_those_that_are_comparing(tmp_path, monkeypatch):

@@ -14,7 +14,7 @@ from lowmere.replica.outside_copy import OutsideCopy, read_copy
 from lowmere.store import copy_notes, layout
 from lowmere.store.backup import read_store
 from lowmere.store.client import Get, Put, StoreUnavailable, under
-from lowmere.store.copy_notes import FETCHING, CopyNote, fresh_notes, until_held, watching_notes
+from lowmere.store.copy_notes import COMPARING, FETCHING, CopyNote, fresh_notes, until_held, watching_notes
 from lowmere.store.segments import Segment
 from tests.deployment.coop import in_background, until
 from tests.hostile.api import Member
@@ -71,7 +71,7 @@ async def test_an_outcome_is_not_held_while_a_fetch_of_history_hangs(tmp_path, m
             await asyncio.wait_for(until_held(store, revision, "ac", "c"), 15)
             note = await note_of(store, "c")
             assert (note.revision >= revision) == (copy_is != "restarted")
-            assert note.failure == ("" if copy_is == "running" else FETCHING)
+            assert note.failure == {"running": "", "restarted": COMPARING}.get(copy_is, FETCHING)
         finally:
             is_back.set()
         await before_confirming(config, store)

@@ -8,4 +8,6 @@ Date: 2027-01-10. Area: store. Test: `tests/store/test_catching_up.py`.
 
 **Fix.** If there is only one copy, the farm is welcomed with new keys only once that holds them.
 
-**Cost.** Such a farm has no connection until the copy works; the replica's rounds have stopped then too. An owner that takes over meanwhile doesn't know that the rotation is new, and welcomes it.
+**Cost.** Such a farm has no connection until the copy works; the replica's rounds have stopped then too.
+
+**After a takeover.** The first fix remembered which farms had just rotated, so the next owner welcomed them. An owner now compares the revision of any rotated farm's claim with the copy's note, and a failing copy's note keeps the last revision that it held. So farms whose rotations were copied still get in. It costs each owner one read after each change of its register, if such a farm connects.

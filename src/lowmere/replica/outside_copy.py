@@ -30,7 +30,7 @@ from lowmere.runtime.clock import Clock, WallClock
 from lowmere.store import layout
 from lowmere.store.backup import Appended, Backup, check_values
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.copy_notes import FETCHING, FRESH_S, RETRY_S, WRITE_S, CopyNote, NoteWriter
+from lowmere.store.copy_notes import COMPARING, FETCHING, FRESH_S, RETRY_S, WRITE_S, CopyNote, NoteWriter
 from lowmere.store.divergence import keep_if_it_has_more, may_lose
 from lowmere.store.follower import Batch, Changes, StoreFollower
 from lowmere.store.record_log import RecordLog, Replaced, remove_drafts
@@ -198,7 +198,7 @@ class OutsideCopy:
 
         def fetched(segment: Segment) -> bytes | None:
             """The comparison needs another replica's file, for which no outcome must wait."""
-            loop.call_soon_threadsafe(self._notes.write, CopyNote(time.time(), failure=FETCHING))
+            loop.call_soon_threadsafe(self._notes.write, CopyNote(time.time(), failure=COMPARING))
             return fetch(segment)
 
         source = self._history.source(batch.replaced, fetched)

@@ -10,11 +10,22 @@ from collections.abc import Callable, Collection, Iterator
 from typing import NoReturn
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed, decode, encode
 from lowmere.errors import Unavailable
 from lowmere.store import layout
-from lowmere.store.client import Client, Delete, Get, Item, Put, StoreUnavailable, revision_of, under
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Item,
+    Put,
+    StoreUnavailable,
+    read_record,
+    revision_of,
+    under,
+)
 from lowmere.store.notices import AGAIN_S
 from lowmere.store.ordered_writes import OrderedWriter
 
@@ -25,20 +36,21 @@ RETRY_S = 0.25
 LOOK_S = 0.25  # between reads of the notes, should the watch on them fail
 COPY_S = 20.0  # that an outcome waits for the outside copies, after which a slow one is failing
 FRESH_S = 1200.0  # A replica that still keeps a copy notes that in each quarter-hour.
-FETCHING = "it is fetching files of history"  # the one failure that ends by itself
+# The failures that end by themselves. Changes are appended during the first, but not during the second.
+FETCHING, COMPARING = "it is fetching files of history", "it is fetching history to compare with"
 
 
 class CopyNote(Struct, frozen=True):
     """What one replica last stored about its copy."""
 
     time_s: float
-    revision: int = 0  # up to which the copy holds every change
+    revision: int = 0  # up to which the copy holds every change; or did, before it failed
     failure: str = ""  # why it can't be written, or is not whole
 
     @property
     def is_working(self) -> bool:
         """Whether changes are being appended to the copy. It may still lack old history."""
-        return not self.failure or self.revision > 0
+        return self.failure in ("", FETCHING)
 
 
 Notes = dict[str, CopyNote]  # by replica
@@ -48,7 +60,8 @@ class NoteWriter:
     """Stores one replica's latest note, while its copy goes on with the next append."""
 
     def __init__(self, client: Client, name: str, is_spare: Callable[[], bool]) -> None:
-        self._writer, self._name, self._is_spare = OrderedWriter(client), name, is_spare
+        self._client, self._name, self._is_spare = client, name, is_spare
+        self._writer = OrderedWriter(client)
         self._latest = CopyNote(0.0)  # that is stored, or on its way
         self._storing: asyncio.Task[None] | None = None
 
@@ -79,10 +92,15 @@ class NoteWriter:
         while note is not self._latest:
             note, kind = self._latest, Delete(lasting) if self._is_spare() else Put(lasting, b"")
             try:
-                await self._writer.txn((), [Put(layout.COPIES + self._name, encode(note)), kind])
+                stored = note if note.is_working else replace(note, revision=await self._last_revision())
+                await self._writer.txn((), [Put(layout.COPIES + self._name, encode(stored)), kind])
             except StoreUnavailable:
                 if note is self._latest:  # It is noted again after the next append.
                     note = self._latest = CopyNote(0.0)
+
+    async def _last_revision(self) -> int:
+        note = await read_record(self._client, layout.COPIES + self._name, CopyNote)
+        return note.revision if note else 0
 
 
 def fresh_notes(items: list[Item]) -> Notes:
@@ -125,8 +143,8 @@ async def _failure_of_own(client: Client, name: str, path: str) -> str:
     def is_answered(notes: Notes) -> bool:
         nonlocal reason
         note = notes.get(name, CopyNote(0.0))
-        if note.failure == FETCHING:
-            reason = FETCHING
+        if note.failure in (FETCHING, COMPARING):
+            reason = note.failure
             return False
         return note.time_s >= asked_s if note.failure else note.revision >= revision
 
@@ -157,16 +175,22 @@ async def until_copied(client: Client) -> None:
                 await _until(client, revision, is_copied)
 
 
-async def require_in_a_lone_copy(client: Client) -> None:
-    """Raises StoreUnavailable if there is only one copy, and it lacks a change. Nothing else has it then."""
-    notices, stored = await client.read(Get(layout.NOTICE), under(layout.COPIES))
-    if len(notes := fresh_notes(stored)) == 1:
-        (note,), revision = notes.values(), revision_of(notices)
+async def require_in_a_lone_copy(client: Client, key: str) -> int:
+    """Raises StoreUnavailable if there is only one copy, and it lacks the change that last wrote this key.
+
+    Nothing else has it then. Returns a revision up to which no change needs this check.
+    """
+    result = await client.txn((), [Get(key, keys_only=True), under(layout.COPIES)])
+    revision, notes = revision_of(result.items[0]), fresh_notes(result.items[1])
+    if len(notes) != 1:
+        return result.revision
+    if not _reach(notes, revision) and all(each.is_working for each in notes.values()):
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CHANGE_S if note.is_working else 0):
-                await _until(client, revision, lambda notes: _reach(notes, revision))
-                return
+            async with asyncio.timeout(CHANGE_S):
+                notes = await _until(client, revision, lambda notes: _reach(notes, revision))
+    if not _reach(notes, revision):
         raise StoreUnavailable("the outside copy does not hold the last change")
+    return max(each.revision for each in notes.values())
 
 
 async def _is_in_a_named_copy(client: Client, own_name: str) -> bool:

@@ -23,7 +23,7 @@ from lowmere.replica.owner.status_records.counts import NO_TIMER
 from lowmere.replica.owner.status_records.progress import FeederProgress
 from lowmere.replica.ownership.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.runtime.clock import duration_in_words
-from lowmere.store.copy_notes import FETCHING, CopyNote
+from lowmere.store.copy_notes import COMPARING, FETCHING, CopyNote
 from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, first_unused_round
 from lowmere.store.segments import Lacking
 
@@ -142,7 +142,7 @@ def copy_alarms(
     """An alarm for each replica whose outside copy can't be written, or that can't get some history."""
     for name in (each.name for each in replicas):
         if name in notes and notes[name].failure:
-            is_fetching = notes[name].failure == FETCHING
+            is_fetching = notes[name].failure in (FETCHING, COMPARING)
             text = "its outside copy still lacks files of history, which it is fetching."
             text = text if is_fetching else "it can't write its outside copy. See its log."
             yield Alarm(AlarmKind.OUTSIDE_COPY_FAILING, f"{name}: {text}")

@@ -93,7 +93,7 @@ class RosterSync:
         self._shares_kw: dict[str, float] = {}  # the highest that each farm knows to be its own
         self._loss: RecoveryMarker | None = None
         self._rotating: dict[Peer, Hello] = {}  # whose new keys wait to be stored
-        self._uncopied: set[str] = set()  # farms whose new keys may be in no outside copy yet
+        self._copied_revision = 0  # No keys that were stored by then are only on a lone replica's disk.
         self._storing_keys = asyncio.Lock()
         self._rotations: dict[str, list[float]] = {}  # by farm: the times of those in this round
 
@@ -152,9 +152,9 @@ class RosterSync:
                         await self._store_rotations()
             finally:
                 self._rotating.pop(connection, None)
-        if connection.site_id in self._uncopied:  # Its welcome confirms the rotation.
-            await require_in_a_lone_copy(self._client)
-            self._uncopied.discard(connection.site_id)
+        if hello.key_changes and self.register and max(self.register.revisions) > self._copied_revision:
+            claim = FeederKeys(self._feeder_id).claim(connection.site_id)  # Its welcome confirms a rotation.
+            self._copied_revision = await require_in_a_lone_copy(self._client, claim)
         if hello.key_changes and refusal(self.register, connection, hello.card):
             await self._revoke_if_forked(connection, hello)
 
@@ -218,7 +218,6 @@ class RosterSync:
                 f"farm {', '.join(sorted(rotated))}" if len(rotated) <= MAX_NAMED else f"{len(rotated)} farms"
             )
             writes = [register.put(rotated), *(each.put() for each in claims.values())]
-            self._uncopied.update(rotated)
             is_stored = await change(
                 self._client, who, AuditEvent("rotated keys"), register.unchanged(), writes
             )
