@@ -19,7 +19,7 @@ from lowmere.core.protocol.replica_list import Credentials, LoneHistory, Replica
 from lowmere.core.protocol.settings import Settings
 from lowmere.core.protocol.signer import Digest, Vote, signed_by, skew_s
 from lowmere.runtime.clock import Clock
-from lowmere.store.client import Client, Get, Item, RevisionIs, under, value_of
+from lowmere.store.client import Client, Condition, Get, Item, NoneNewer, Put, RevisionIs, under, value_of
 from lowmere.store.feeder_log import FeederLog, Fenced, last_outcome
 from lowmere.store.layout import COMING_VOTES, DIGESTS, GAP, HEADS, SETTINGS, FeederKeys
 from lowmere.store.recovery_marker import marker_in
@@ -96,8 +96,8 @@ async def count_votes(
             if (vote := voters.get(each.signing_key)) and vote.refusal
         ]
         unsent = Count(head, refusals or ["the round has not begun"], unknown_s)
-        if _is_given_up(marks, head):
-            return unsent
+        if _is_given_up(marks, head):  # An operator's `go-back` can do that at any time: see `withdrawal`.
+            return unsent._replace(refusals=refusals or ["it was withdrawn"])
         signed = _with_valid_signatures(votes, head, own.replica_list, own)
         if len(signed.signatures) >= replicas.majority:
             return Count(head.signed(signed), [], unknown_s)
@@ -165,6 +165,29 @@ async def read_head(
             awaits_copies = not is_signed and has_a_majority(votes_in(votes + coming), head, verified)
             return StoredHead(head, outcome, is_signed and not is_given_up, is_given_up, awaits_copies)
         await asyncio.sleep(LOOK_S)
+
+
+async def withdrawal(
+    client: Client, keys: FeederKeys, cluster_key: bytes, listed: ReplicaList
+) -> tuple[list[Put], list[Condition]]:
+    """The writes that keep a version which waits for its signatures from being sent, and their conditions.
+
+    There are none if farms may have it already (P1). They may once a majority's votes are stored, and they
+    may have been sent it under an earlier replica list, or before the store lost some votes.
+    """
+    span = under(keys.votes)
+    result = await client.txn((), [Get(keys.head), span, Get(keys.given_up), Get(GAP)])
+    heads, items, marks, gaps = result.items
+    if not (head := value_of(heads, Head, None)) or head.withdrawn_from or _is_given_up(marks, head):
+        return [], []
+    votes, outcome = votes_in(items), decode(head.outcome.body, Outcome)
+    read = partial(verify_list, cluster_key=cluster_key)
+    if not outcome.published or outcome.version < marker_in(gaps).end or has_a_majority(votes, head, read):
+        return [], []
+    if not head.outcome.replica_list or read(head.outcome.replica_list).number != listed.number:
+        return [], []
+    puts = [Put(keys.given_up, encode(Digest.of(head))), Put(keys.unsigned(outcome.version), b"")]
+    return puts, [NoneNewer(each.key, each.end, result.revision) for each in (Get(keys.head), span)]
 
 
 async def read_lone_history(client: Client, recovery_epoch: int) -> tuple[LoneHistory, list[RevisionIs]]:

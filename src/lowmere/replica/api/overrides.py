@@ -20,7 +20,7 @@ from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import marker_in
-from lowmere.store.votes import VOTE_S, StoredHead, read_head
+from lowmere.store.votes import VOTE_S, StoredHead, read_head, withdrawal
 
 routes = Routes()
 
@@ -117,10 +117,14 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
     newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
     back = GoBack(version, policy, newest)
     orders = replace(orders, go_back=back, holds_go_back=False, paused=orders.paused or body.pause)
-    await call.commit(event, Put(keys.orders, encode(orders)))
+    await _head_once_signed(call, feeder_id, asyncio.get_running_loop().time() + VOTE_S)
+    marks, unsigned = await withdrawal(call.client, keys, bytes.fromhex(call.config.cluster_key), listed)
+    call.conditions.extend(unsigned)
+    await call.commit(event, Put(keys.orders, encode(orders)), tidying=marks)
     then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
     last = await _head_once_signed(call, feeder_id, asyncio.get_running_loop().time() + VOTE_S)
-    next_one = f"The next version of {feeder_id}"
+    withdrawn = f"Version {active} was still waiting for signatures, and is withdrawn. " * bool(marks)
+    next_one = f"{withdrawn}The next version of {feeder_id}"
     if last and last.is_waiting and last.outcome.version <= newest:  # Farms may get it at any moment (P1).
         next_one = (
             f"Version {last.outcome.version} of {feeder_id} was stored before this, and goes out once it is "
