@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 from pathlib import Path
 
@@ -174,6 +175,24 @@ async def test_a_busy_database_is_never_called_damaged(tmp_path: Path) -> None:
             cluster.signal(signal.SIGSTOP, 0)
             assert MemberDisk(cluster.configs[0]).contents(is_running=False).damage == ""
             cluster.signal(signal.SIGCONT, 0)
+
+
+@pytest.mark.parametrize("is_deleted_later", [False, True])
+async def test_a_lone_replica_finds_a_deletion_that_a_flipped_bit_has_moved_to_another_key(
+    tmp_path: Path, is_deleted_later: bool
+) -> None:
+    async with started_cluster(tmp_path, 1) as cluster:
+        client, disk = cluster.clients[0], MemberDisk(cluster.configs[0])
+        await client.txn([], [Put("/caps/0", b"cancelled"), Put("/caps/1", b"in force")], (), PATIENCE_S)
+        for key in ["/caps/0", "/caps/1"][: 1 + is_deleted_later]:
+            await client.txn([], [Delete(key)], (), PATIENCE_S)
+        await client.call("maintenance/defragment", {}, dict, PATIENCE_S)  # which writes the database out
+        cluster.kill(0)
+        assert disk.contents(is_running=False).damage == ""
+        data = (database := disk.snap_dir / "db").read_bytes()
+        for deletion in re.finditer(rb"t\n\x07/caps/0", data):
+            flip(database, deletion.end() - 1, mask=1)
+        assert "'/caps/1'" in MemberDisk(cluster.configs[0]).contents(is_running=False).damage
 
 
 def break_disk(cluster: Cluster, i: int) -> None:

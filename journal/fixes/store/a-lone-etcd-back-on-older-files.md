@@ -9,5 +9,3 @@ Date: 2027-01-10. Area: store. Test: `tests/deployment/test_outside_copy.py`.
 **Fix.** When a lone replica's etcd ends by itself, its other processes are stopped, and it passes the start gate again.
 
 **Cost.** Such a crash now restarts the API, workers and relays too, so farms reconnect.
-
-**Left.** A flipped bit in a deletion's key fails the database's check only if the new key is not a stored one. If it is, a lone replica can't tell.

@@ -5,6 +5,7 @@ bbolt writes, and checks each value against the checksum that the store's client
 """
 
 import struct
+from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -13,8 +14,8 @@ from google_crc32c import extend as crc32c
 
 from lowmere.store.client import without_checksum
 from lowmere.store.etcd.protobuf import ProtobufMessage
-from lowmere.store.etcd.replay import Replay
-from lowmere.store.etcd.wal import Log
+from lowmere.store.etcd.replay import Replay, deletions_in
+from lowmere.store.etcd.wal import Log, requests_backwards
 from lowmere.store.etcd.wal_records import Damaged
 
 _PAGE = struct.Struct("<QHHI")  # id, flags, count, further pages
@@ -61,6 +62,43 @@ def check_database(file: Path, log: Log | None = None) -> int:
     return applied
 
 
+def check_deletions(file: Path, wal_dir: Path) -> None:
+    """Raises Damaged if a sound-looking database has deleted another key than its log asked for.
+
+    A deletion's record has no value, and so no checksum. One flipped bit can make its key another stored one.
+    The log may not reach back to every deletion, so it must also show the key that was meant.
+    """
+    if not file.exists():
+        return
+    stored, deleted = set[bytes](), set[bytes]()
+    with file.open("rb") as stream:
+        buckets = _Tree(stream).buckets()
+        applied = int.from_bytes(dict(buckets.get(b"meta", ())).get(b"consistent_index", b""), "big")
+        for revision, pair in buckets.get(b"key", ()):
+            key = ProtobufMessage(pair).blob(1)
+            if revision[_REVISION_BYTES:] == b"t":
+                deleted.add(key)
+                stored.discard(key)
+            else:
+                stored.add(key)
+    unasked, asked = sorted(deleted), set[tuple[bytes, bytes]]()
+    for request in requests_backwards(wal_dir, applied) if unasked else ():
+        for first, end in deletions_in(request):
+            asked.add((first, end))
+            del unasked[bisect_left(unasked, first) : bisect_left(unasked, end)]
+        if not unasked:
+            return
+    for key in unasked:
+        number = int.from_bytes(key, "big")
+        near = stored.intersection(
+            (number ^ 1 << bit).to_bytes(len(key), "big") for bit in range(8 * len(key))
+        )
+        if any(first <= meant < end for meant in near for first, end in asked):
+            raise Damaged(
+                f"in {file.name}, the deletion of {key[:80].decode(errors='replace')!r} is not in the log"
+            )
+
+
 def read_into(replay: Replay, file: Path) -> int:
     """Gives `replay` a sound database's writes, and returns the last entry that it has applied."""
     with file.open("rb") as stream:
@@ -88,25 +126,27 @@ def _check(tree: "_Tree") -> int:
     compacted = int.from_bytes(meta.get(b"scheduledCompactRev", b"")[:8], "big")
     if applied and keys is None:
         raise ValueError("the table of keys is missing")
-    if _count_sound_keys(keys or iter(()), compacted) and not applied:
+    if _count_sound_puts(keys or iter(()), compacted) and not applied:
         raise ValueError("the index of the last entry applied is missing")
     return applied
 
 
-def _count_sound_keys(revisions: Pairs, compacted: int) -> int:
-    seen = set()
+def _count_sound_puts(revisions: Pairs, compacted: int) -> int:
+    seen, count = set(), 0
     for revision, stored in revisions:
         pair, number = ProtobufMessage(stored), int.from_bytes(revision[:8], "big")
         key = pair.blob(1)
         if revision[_REVISION_BYTES:] == b"t":
             is_sound = key in seen or number <= compacted
+            seen.discard(key)  # etcd records no deletion of a key that is gone.
         else:
             is_sound = pair.number(3) == number and without_checksum(key, pair.blob(5)) is not None
             is_sound &= (pair.number(2) == number) == (pair.number(4) == 1)  # Its first write made it.
             seen.add(key)
+            count += 1
         if not is_sound or revision[8:9] != b"_":
             raise ValueError(f"revision {number} of {key[:80].decode(errors='replace')!r} fails its check")
-    return len(seen)
+    return count
 
 
 class _Tree:

@@ -32,7 +32,7 @@ from lowmere.runtime.files import sync_folder, write_atomically
 from lowmere.store.client import without_checksum
 from lowmere.store.etcd import wal
 from lowmere.store.etcd.config import MemberConfig, SetupError
-from lowmere.store.etcd.database import check_database, check_snapshots, read_into
+from lowmere.store.etcd.database import check_database, check_deletions, check_snapshots, read_into
 from lowmere.store.etcd.replay import Replay
 from lowmere.store.etcd.wal_records import Damaged
 
@@ -144,6 +144,8 @@ class MemberDisk:
                     raise Damaged(f"{self._owner.name} is missing or fails its checksum")
                 check_snapshots(self.snap_dir, log)
                 check_database(self.snap_dir / "db", log)
+                if len(log.voters) == 1:  # Among several, the others' answers show a wrong deletion.
+                    check_deletions(self.snap_dir / "db", self.wal_dir)
         except Damaged as error:
             return Contents(damage=str(error))
         except OSError as error:

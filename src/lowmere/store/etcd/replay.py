@@ -1,6 +1,6 @@
 """What etcd will make of logged transactions. One that it refuses is in the log too."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterator
 
 from lowmere.store.etcd.protobuf import ProtobufMessage, repeated
 
@@ -9,6 +9,14 @@ _MOD = 2  # Compare.target
 _TXN, _ALARM = 6, 10  # fields of InternalRaftRequest
 _ACTIVATE, _DEACTIVATE = 1, 2  # AlarmRequest.action
 _NOSPACE = 1  # AlarmType
+
+
+def deletions_in(request: bytes) -> Iterator[tuple[bytes, bytes]]:
+    """Each range, from a key up to another, that an entry of the log deletes if its conditions say so."""
+    for txn in repeated(request, _TXN):
+        for operation in (*repeated(txn, 2), *repeated(txn, 3)):
+            for span in map(ProtobufMessage, repeated(operation, 3)):
+                yield span.blob(1), span.blob(2) or span.blob(1) + b"\0"
 
 
 class Replay:

@@ -115,6 +115,14 @@ def requests_between(wal_dir: Path, after: int, up_to: int) -> Iterator[bytes]:
             yield entry.blob(4)
 
 
+def requests_backwards(wal_dir: Path, up_to: int) -> Iterator[bytes]:
+    """The InternalRaftRequest in every entry up to this one that the files still hold, newest first."""
+    for kind, data, _, _ in _records_backwards(segments(wal_dir)):
+        entry = ProtobufMessage(data) if kind == ENTRY else None
+        if entry and entry.number(3) <= up_to and entry.number(1) != _CONF_CHANGE:
+            yield entry.blob(4)
+
+
 def start_of(wal_dir: Path) -> Start:
     """The snapshot that the log starts from."""
     snapshot = _read_tail(_records_backwards(segments(wal_dir)))[1]
