@@ -12,7 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.grid.site import DAY, Branch
-from lowmere.core.live.status import IMPORT
+from lowmere.core.live.status import EXPORT, IMPORT, constraint_name
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.errors import Unavailable
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -29,6 +30,7 @@ from lowmere.store.upgrade import OPEN_GATE
 from tests.coordinator.test_live_draw import station  # noqa: F401
 from tests.coordinator.test_monitor import ROSTER, Store, scene  # noqa: F401
 from tests.coordinator.test_proof import FEEDER, draw
+from tests.open_bugs import still_open
 from tests.store.test_catching_up import configs_from_init
 
 # ruff: noqa: F811
@@ -79,6 +81,51 @@ async def test_a_quarter_hour_is_proved_alike_before_and_after_an_owner_files_it
     await station.record()
     await station.scene.store.txn((), [Delete(KEYS.live)])
     assert await proved_rows(station) == before and "yes" in {row["over_cap"] for row in before}
+
+
+async def test_a_timed_cap_that_held_only_while_the_feeder_had_no_owner_has_its_rows(station):
+    scene = station.scene
+    await scene.store.txn((), [OPEN_GATE])
+    await station.run(100, one=0.5, other=0.5)
+    now = int(scene.clock.now_s() // 900)
+    cap = TemporaryCap(now + 1, now + 3, 10.0, now, branch_id="valley", direction="export")
+    scene.store.put(KEYS.caps, encode([cap, replace(cap, start=now + 500, end=now + 501)]))
+    scene.clock._now_s += 4 * 900
+    await station.change_owner()
+    scene.owner.is_upgraded = True
+    await station.record()
+    draws = await read_draws(scene.store, FEEDER, 0, now + 1000)
+    assert [at for at, name in sorted(draws) if name == constraint_name(EXPORT, "valley")] == [
+        now + 1,
+        now + 2,
+    ]
+    assert constraint_name(EXPORT, "valley") in {row["constraint"] for row in await proved_rows(station)}
+
+
+async def rows_after_every_disk_is_lost(station, part_of_cap: float):
+    """Those of the last quarter-hour that was measured. The copy held all that lasts."""
+    await station.run(900, one=0.5, other=0.5)
+    await station.run(800, one=part_of_cap, other=part_of_cap)
+    await station.scene.store.txn((), [Delete(KEYS.live)])
+    station.scene.clock._now_s += 100
+    rows = [row for row in await proved_rows(station) if row["constraint"] == IMPORT]
+    return rows[-1]
+
+
+async def test_a_breach_in_the_quarter_hour_in_progress_outlives_every_disk(station):
+    assert (await rows_after_every_disk_is_lost(station, 3.0))["over_cap"] == "yes"
+
+
+@still_open("short of a breach, the quarter-hour in progress is only in a record that no copy holds")
+async def test_the_readings_of_the_quarter_hour_in_progress_outlive_every_disk(station):
+    assert int((await rows_after_every_disk_is_lost(station, 0.5))["measured_s"]) > 0
+
+
+async def test_a_breach_that_was_filed_early_gives_way_to_its_whole_quarter_hour(station):
+    await station.run(800, one=3.0, other=3.0)
+    await station.run(200, one=3.0, other=3.0)
+    (row,) = (row for row in await proved_rows(station) if row["over_cap"] == "yes")
+    assert int(row["measured_s"]) > 850
 
 
 async def test_a_feeder_that_is_removed_keeps_its_quarter_hour_in_progress(station):

@@ -6,6 +6,7 @@ two records of a quarter-hour, wherever they are from.
 """
 
 import hashlib
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import ClassVar
@@ -18,7 +19,8 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.time import INTERVAL_S
 from lowmere.core.live.means import MeasuredInterval
 from lowmere.core.live.record import DrawRecord
-from lowmere.core.live.status import Source
+from lowmere.core.live.status import EXPORT, Source, constraint_name
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.store import layout
 from lowmere.store.client import Client, Condition, Delete, Get, Item, Put, read_record
@@ -26,6 +28,7 @@ from lowmere.store.layout import FeederKeys
 from lowmere.store.segments import Fetch, fetch_values, index_from, no_history, segments_in, series_of
 
 KEPT_DAYS = 14 * 31  # 13 whole months, and the present one
+UNOWNED_DAYS = 62  # that a new owner looks back for caps: to the start of last month
 
 
 class RecordedDraw(Struct, frozen=True, array_like=True):
@@ -72,6 +75,11 @@ class RecordedDraw(Struct, frozen=True, array_like=True):
         doubts_kw = self.below_w / 1000, self.above_w / 1000
         figures = self.covered_s, self.mean_w / 1000, self.cap_w / 1000, doubts_kw
         return MeasuredInterval.of_earlier_release(self.is_metered, *figures).bounds
+
+    @property
+    def is_breach(self) -> bool:
+        """Whether it proves that the quarter-hour's mean was over the cap."""
+        return self.bounds.least > self.cap_w / 1000
 
     @property
     def rank(self) -> tuple[int, int, int]:
@@ -163,6 +171,21 @@ async def add_draws(client: Client, feeder_id: str, draws: Draws, fence: Sequenc
         if put := _put_of(keys, day, items, draws):
             gone = [Delete(each.key) for each in items if each.key != put.key]
             await client.txn(fence, [put, *(gone or await _expired(client, keys, day))])
+
+
+async def add_unowned_caps(
+    client: Client, feeder_id: str, since_s: float, now_s: float, fence: Sequence[Condition]
+) -> None:
+    """Records which timed caps held while the feeder had no owner, of those that have rows of their own."""
+    now, draws = int(now_s // INTERVAL_S), Draws()
+    first = max(int(since_s // INTERVAL_S), now - UNOWNED_DAYS * DAY)
+    for cap in await read_record(client, FeederKeys(feeder_id).caps, tuple[TemporaryCap, ...]) or ():
+        if cap.direction == "export" and cap.branch_id:
+            name = constraint_name(EXPORT, cap.branch_id)
+            for start, end, _ in cap.as_of(now).spans(first, now + 1):
+                held = range(max(int(start), first), math.ceil(min(end, now_s / INTERVAL_S)))
+                draws |= {(interval, name): None for interval in held}
+    await add_draws(client, feeder_id, draws, fence)
 
 
 async def last_draws(client: Client, feeder_id: str) -> list[Put]:

@@ -24,7 +24,7 @@ from lowmere.core.secagg.live.values import TICK_S
 from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
-from lowmere.store.draws import Draws, add_draws, draws_in
+from lowmere.store.draws import Draws, add_draws, add_unowned_caps, draws_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.ordered_writes import OrderedWriter
 from lowmere.store.upgrade import encode_gated
@@ -140,11 +140,14 @@ class DrawRecorder:
         await self._keep(owner, recording, record, now_s)
 
     async def _keep(self, owner: Owner, recording: _Recording, record: DrawRecord, now_s: float) -> None:
-        """Keep for the month's proof the record's intervals but the present one, and which caps now hold."""
+        """Keep for the month's proof the record's past intervals and breaches, and which caps now hold."""
         now = int(now_s // INTERVAL_S)
-        draws = {at: each for at, each in draws_in(record).items() if at[0] != now}
-        if owner.is_upgraded:
-            draws |= {(now, name): None for name in owner.live_loop.caps_in_force(now)}
+        draws: Draws = {(now, name): None for name in owner.live_loop.caps_in_force(now) if owner.is_upgraded}
+        for at, each in draws_in(record).items():
+            if at[0] != now:
+                draws[at] = each
+            elif each and each.is_breach:  # No outside copy holds the record, so a breach is filed at once.
+                draws[at] = recording.kept.get(at) or each
         if news := {at: each for at, each in draws.items() if (at, each) not in recording.kept.items()}:
             await add_draws(self._client, owner.feeder_id, news, _fence_of(owner))
         recording.kept = draws
@@ -156,6 +159,10 @@ class DrawRecorder:
         recording = _Recording(writer, self._clock.uptime_s(), alarms, binding_s)
         if record:
             await self._keep(owner, recording, record, self._clock.now_s())
+        now_s = self._clock.now_s()
+        if owner.is_upgraded and not (record and now_s - record.now_s < LONGEST_S + TICK_S):
+            since_s = record.now_s if record else 0.0
+            await add_unowned_caps(self._client, owner.feeder_id, since_s, now_s, _fence_of(owner))
         self._recordings[owner] = recording
 
 
