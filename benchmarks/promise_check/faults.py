@@ -17,7 +17,7 @@ from benchmarks.promise_check.coop import ROOT, Coop
 from tests.promise_check.plant import WRONG_CLOCK_S
 
 API_PORT, RELAY_PORT = 7403, 7404
-ROLES = "etcd", "api", "signer", "worker", "relay", "supervisor"
+ROLES = "etcd", "api", "signer", "copy", "worker", "relay", "supervisor"
 DISKS = "kept", "empty", "old", "image"
 LONG_S = 45  # for a fault to be ridden out, and for what follows to be judged
 SLOW_SYNC_S = 3.0

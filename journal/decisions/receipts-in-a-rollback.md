@@ -10,6 +10,8 @@ Date: 2027-01-10. Area: store. Test: `tests/store/test_copied_versions.py`.
 | Copy the updates too, and go on from them | Not built. It must also go on with the same round, so it fails in the same way |
 | Publish nothing until a copy holds it, as a lone replica does | That would make either one safe. But rounds would stop whenever the shares fail, which [was turned down](../fixes/store/copies-that-lagged.md) |
 | Decide the round as refused, and list its updates as counted | It changes only the record, which may then be false |
+| Go on with the round if the copy was written so lately that nothing can have been published since | Not built. Signers pass a failing copy over at once, and a hung one after 20 s, so a restart is never in time |
+| Ask the farms, which alone can tell the two pasts apart | Not built. It is safe only if every farm on the roster answers before the next round, that it has seen neither an outcome nor a check. That needs a new field in `Hello`, and one farm that is off would skip the round all the same |
 | **Skip the round** | kept |
 
 **Why.** Several replicas publish while their copies fail. So take two pasts: in one the round is still open, and in the other the copies failed, and it published a version. After the rollback, both leave the same disks and the same copies. Any rule that goes on with the round in the first gives a version's number a second policy in the other, and P1 wins.

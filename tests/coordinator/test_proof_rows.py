@@ -20,12 +20,13 @@ from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.operator.proof import write_proof
 from lowmere.provision.operator import read_operator_config
 from lowmere.replica.answers.rosters import NewRoster, NewRosters
+from lowmere.replica.api.caps import cancel_cap, cap_id
 from lowmere.replica.api.proof import get_proof
 from lowmere.replica.api.rosters import list_rosters, set_rosters
 from lowmere.replica.api.routes import RequestContext
 from lowmere.store import layout
 from lowmere.store.client import Delete
-from lowmere.store.draws import add_draws, read_draws
+from lowmere.store.draws import add_draws, read_draws, standing
 from lowmere.store.upgrade import OPEN_GATE
 from tests.coordinator.test_live_draw import station  # noqa: F401
 from tests.coordinator.test_monitor import ROSTER, Store, scene  # noqa: F401
@@ -100,6 +101,50 @@ async def test_a_timed_cap_that_held_only_while_the_feeder_had_no_owner_has_its_
         now + 2,
     ]
     assert constraint_name(EXPORT, "valley") in {row["constraint"] for row in await proved_rows(station)}
+
+
+@still_open("only an owner files which caps hold, and a cap that is removed leaves no trace for the next")
+async def test_a_cap_that_began_and_was_cancelled_while_the_feeder_had_no_owner_has_its_rows(station):
+    scene = station.scene
+    await scene.store.txn((), [OPEN_GATE])
+    await station.run(100, one=0.5, other=0.5)
+    now = int(scene.clock.now_s() // 900)
+    cap = TemporaryCap(now + 1, now + 9, 10.0, now, branch_id="valley", direction="export")
+    scene.store.put(KEYS.caps, encode([cap]))
+    scene.clock._now_s += 4 * 900
+    await cancel_cap(RequestContext("me", scene.store, scene.config, scene.clock, None), FEEDER, cap_id(cap))
+    await station.change_owner()
+    scene.owner.is_upgraded = True
+    await station.record()
+    assert constraint_name(EXPORT, "valley") in {row["constraint"] for row in await proved_rows(station)}
+
+
+async def test_a_timed_cap_that_ended_just_before_a_takeover_has_its_last_quarter_hour(station):
+    scene = station.scene
+    await station.run(100, one=0.5, other=0.5)
+    now = int(scene.clock.now_s() // 900)
+    cap = TemporaryCap(now + 1, now + 2, 10.0, now, branch_id="valley", direction="export")
+    scene.store.put(KEYS.caps, encode([cap]))
+    scene.clock._now_s = 900 * (now + 2) + 1
+    await station.change_owner()
+    scene.owner.is_upgraded = True
+    await station.record()
+    assert (now + 1, constraint_name(EXPORT, "valley")) in await read_draws(scene.store, FEEDER, 0, now + 9)
+
+
+@still_open("an owner files the caps that hold under its own clock's time, though nothing vouches for that")
+async def test_an_owner_whose_clock_is_set_back_adds_no_cap_to_a_past_month(station):
+    scene, station.scene.owner.is_upgraded = station.scene, True
+    await station.run(10, one=0.5, other=0.5)
+    scene.clock._now_s -= 40 * 86_400
+    scene.owner.live_loop.doubt_clock(40 * 86_400.0)
+    await station.run(10)
+    assert not await read_draws(scene.store, FEEDER, 0, int(scene.clock.now_s() // 900) + DAY)
+
+
+@still_open("no record clears a proved breach, so one from a clock that was wrongly vouched for stands")
+def test_of_two_vouched_records_that_disagree_neither_is_given_as_certain():
+    assert not standing(draw(mean_kw=150, covered_s=890), draw(mean_kw=50)).is_breach
 
 
 async def rows_after_every_disk_is_lost(station, part_of_cap: float):

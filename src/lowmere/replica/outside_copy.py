@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 FOLLOW_S = 5.0  # between appends of draws and open rounds. A change or an outcome is copied at once.
 STORE_DEADLINE_S = 2.0
 SURVEY_REST = 500  # After listing the files of history, it waits so many times as long as that took.
+LONGEST_REST_S = 600.0  # as after a share has hung
 SCRUB_S = 3600.0  # between readings of the file, to find silent damage
 SCRUBS_OF_HISTORY = 168  # Each reads a part of the old history, and so many read it all.
 FOLD_BYTES = 2**20  # The file is folded once half of it is out of date, and at least this much.
@@ -218,7 +219,7 @@ class OutsideCopy:
                     continue
             if (began_s := time.monotonic()) >= survey_s:
                 await self._history.survey(self._store.values)
-                survey_s = began_s + SURVEY_REST * (time.monotonic() - began_s)
+                survey_s = began_s + min(SURVEY_REST * (time.monotonic() - began_s), LONGEST_REST_S)
             try:
                 await self._fill()
             except Unavailable as error:
