@@ -106,6 +106,8 @@ class Ownership:
         return self.survives() and (self._faults.stopped or self._schedule.now_s >= self.cut_off_until_s)
 
     async def _fault_hook(self, feeder_id: str, entry: Entry, is_stored: bool) -> None:
+        if self.fence % 2 and self.owner.machine:  # Like an owner of 0.7.0, it may die between any two entries.
+            self.owner.machine.following = lambda now, entry: []
         if self._faults.strikes("owner is usurped"):
             self._schedule.replace_soon(self)
         if self._faults.strikes("owner stalls"):
@@ -113,8 +115,9 @@ class Ownership:
 
     def _committed(self, operations: Sequence[Operation]) -> None:
         puts = {each.key.split("/")[2]: each.value for each in operations if isinstance(each, Put)}
-        if "log" in puts:
-            self._schedule.record(Committed(self.fence, decode(puts["log"], Entry)))
+        for each in operations:
+            if isinstance(each, Put) and each.key.split("/")[2] == "log":
+                self._schedule.record(Committed(self.fence, decode(each.value, Entry)))
         if "head" in puts:
             head, evidence = decode(puts["head"], Head), decode(zlib.decompress(puts["evidence"]), Evidence)
             self._schedule.record(Committed(self.fence, Decided(evidence.round, head, evidence)))

@@ -72,13 +72,13 @@ def no_guard_against_a_late_copy_of_a_transaction(apply, etcd, conditions, *bran
 
 
 def _unawaited(kind: str) -> Callable:
-    async def append_without_waiting(append, log, entry, settings):
+    async def append_without_waiting(append, log, entry, *rest):
         if earlier := vars(log).pop("pending", None):
             await earlier
         if type(entry).__name__ == kind:
-            log.pending = asyncio.ensure_future(append(log, entry, settings))
+            log.pending = asyncio.ensure_future(append(log, entry, *rest))
         else:
-            await append(log, entry, settings)
+            await append(log, entry, *rest)
 
     append_without_waiting.__name__ = f"speaks_before_{kind.lower()}_is_stored"
     return append_without_waiting

@@ -1,4 +1,4 @@
-"""A feeder's log, written by one fenced owner, one entry per transaction."""
+"""A feeder's log, written by one fenced owner."""
 
 import asyncio
 import contextlib
@@ -196,15 +196,20 @@ class FeederLog:
             conditions = [RevisionIs(keys.owner, self._fence), unchanged(keys.digest, items)]
             await persist(partial(self._client.txn, conditions, [Put(keys.digest, digest)], ()))
 
-    async def append(self, entry: Entry, settings: Settings) -> None:
-        """Returns once a majority has stored the entry, however long that takes."""
+    async def append(self, entry: Entry, settings: Settings, following: Sequence[Entry] = ()) -> None:
+        """Returns once a majority has stored the entry, however long that takes.
+
+        Any `following` steps of its round, short of the outcome, are stored in the same transaction.
+        """
         keys, last = self._keys, self._tip
         number = 0 if isinstance(entry, Opened) else last.number + 1
         decided_round = entry.round if isinstance(entry, Decided) else last.decided_round
         skips = last.round > 0 and entry.round > last.round + UNPRUNED_ROUNDS
         skipped_to_round = entry.round if skips else last.skipped_to_round
-        tip = Tip(self._fence, entry.round, number, decided_round, skipped_to_round)
-        writes = [Put(keys.tip, encode(tip)), *self._writes(entry, tip, settings)]
+        tip = Tip(self._fence, entry.round, number + len(following), decided_round, skipped_to_round)
+        writes: list[Operation] = [Put(keys.tip, encode(tip))]
+        for place, each in enumerate([entry, *following], number):
+            writes += self._writes(each, replace(tip, number=place), settings)
         # The fence stops an old owner. The tip stops a delayed copy of our own earlier transaction.
         conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
         if isinstance(entry, Decided):

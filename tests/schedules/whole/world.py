@@ -278,7 +278,8 @@ class World:
             self.record(history.Started(fence, self.loop.time() + self.machines[self.owner].uptime_ahead_s))
         if "roster" in puts:
             self.record(events.Listed(decode(puts["roster"], Feeder)))
-        entries = [decode(puts["log"], Entry)] if "log" in puts else []
+        logged = [each for each in operations if isinstance(each, Put) and each.key.split("/")[2] == "log"]
+        entries = [decode(each.value, Entry) for each in logged]
         if "head" in puts and "evidence" in puts:
             evidence = decode(zlib.decompress(puts["evidence"]), Evidence)
             entries.append(Decided(evidence.round, decode(puts["head"], Head), evidence))

@@ -334,7 +334,7 @@ class Owner:
         """
         if not self.machine or self._cards.get(card.site_id, card) == card:
             return False
-        return self.machine.phase not in (Phase.IDLE, Phase.COLLECTING, Phase.SEALING)
+        return self.machine.phase not in (Phase.IDLE, Phase.COLLECTING)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive, dated on the feeder's clock.

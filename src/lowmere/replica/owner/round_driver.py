@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lowmere.core.protocol.owner.round import RoundMachine
 from lowmere.core.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.core.protocol.replica_list import Credentials
+from lowmere.core.protocol.settings import Settings
 from lowmere.replica.link.peer import Peer
 from lowmere.replica.owner.clock_check import ClockCheck
 from lowmere.replica.owner.operator_changes import OperatorChanges
@@ -109,31 +110,43 @@ class RoundDriver:
             if entry is None:
                 await self._rest(min(machine.wake_s, machine.holders.due_s))
                 continue
-            if self._fault_hook:
-                await self._fault_hook(self._feeder_id, entry, False)
+            entries = [entry, *machine.following(self._now(), entry)]
             try:
-                await self._log.append(entry, machine.config.settings)
+                await self._store(entries, machine.config.settings)
             except OrdersChanged:
                 self.notice()
                 continue
-            if self._fault_hook:
-                await self._fault_hook(self._feeder_id, entry, True)
-            if isinstance(entry, Decided):  # Each replica now signs it from the store: see signing.py.
-                counting = asyncio.create_task(self._count_votes(entry.head, is_new=True))
-                count = await self._take_news_until(counting, machine)
-                entry = replace(entry, head=count.head or entry.head)
+            if isinstance(entry, Decided):
+                await self._publish(machine, entry)
+                continue
             if isinstance(entry, Opened):
                 for site_id in sorted(self._connections.keys() - machine.config.site_ids):
                     self._connections[site_id].close()
-            machine.stored(self._now(), entry)
+            for each in entries:
+                machine.stored(self._now(), each)
             self._flush(machine)
             if isinstance(entry, Summed):
                 self._log_missing_draws(machine, entry.round)
-            if isinstance(entry, Decided):
-                machine.skip_through(count.unsignable_through(machine.config.settings, self._clock.now_s()))
-                fields = {**self._fields, "round": entry.round, "version": entry.evidence.version}
-                reason = entry.evidence.verdict.reason
-                log.info("feeder %s, round %d: %s", self._feeder_id, entry.round, reason, extra=fields)
+
+    async def _store(self, entries: list[Entry], settings: Settings) -> None:
+        if self._fault_hook:
+            for entry in entries:
+                await self._fault_hook(self._feeder_id, entry, False)
+        await self._log.append(entries[0], settings, entries[1:])
+        if self._fault_hook:
+            for entry in entries:
+                await self._fault_hook(self._feeder_id, entry, True)
+
+    async def _publish(self, machine: RoundMachine, entry: Decided) -> None:
+        """Give the machine a stored outcome, once replicas have signed it from the store: see signing.py."""
+        counting = asyncio.create_task(self._count_votes(entry.head, is_new=True))
+        count = await self._take_news_until(counting, machine)
+        machine.stored(self._now(), replace(entry, head=count.head or entry.head))
+        self._flush(machine)
+        machine.skip_through(count.unsignable_through(machine.config.settings, self._clock.now_s()))
+        fields = {**self._fields, "round": entry.round, "version": entry.evidence.version}
+        reason = entry.evidence.verdict.reason
+        log.info("feeder %s, round %d: %s", self._feeder_id, entry.round, reason, extra=fields)
 
     async def count_at_takeover(self, machine: RoundMachine, head: Head | None) -> None:
         """Give the machine the votes on the head that it was loaded with, once they are in."""

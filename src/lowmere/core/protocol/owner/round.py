@@ -11,6 +11,7 @@ A majority of replicas store each step before any farm hears of it, so a new own
 entries. Farms are sent the outcome once a majority has signed it. phases.py has the table of transitions.
 """
 
+import dataclasses
 import math
 from collections.abc import Callable, Container, Iterable
 
@@ -35,7 +36,7 @@ from lowmere.core.protocol.messages import (
     Update,
 )
 from lowmere.core.protocol.overrides import Overrides
-from lowmere.core.protocol.owner.attempts import Attempts, CheckEnded
+from lowmere.core.protocol.owner.attempts import Attempts, CheckEnded, Step
 from lowmere.core.protocol.owner.gathering import Gathering
 from lowmere.core.protocol.owner.outbox import Outbox, Send, Timer
 from lowmere.core.protocol.owner.part_holders import PartHolders
@@ -54,6 +55,7 @@ from lowmere.core.protocol.owner.stragglers import is_nearly_all
 from lowmere.core.protocol.owner.uploads import Uploads
 from lowmere.core.protocol.records import (
     Accepted,
+    Attempted,
     Decided,
     Entry,
     Head,
@@ -346,7 +348,7 @@ class RoundMachine:
         self._timer.wake_s = math.inf
         paced_until_s = log.opened.deadline_s if (log := self._log) and self.are_redials_paced else None
         had_gathered = self.has_gathered
-        gathered = self._gathering.has_ended(now, self.config.settings.timings, paced_until_s)
+        self._gathering.has_ended(now, self.config.settings.timings, paced_until_s)
         if self.has_gathered != had_gathered:
             self.holders.note_change()
         if self.phase is Phase.IDLE:
@@ -361,9 +363,28 @@ class RoundMachine:
                 return self._uploads.seal(log)
             case Phase.MERGING:
                 return self._merge(log)
-        may_check = gathered and (self.session or not self._awaits_redials(now, log))
-        step = self._attempts.advance(now, log, self._last_call_s(log)) if may_check else None
+        step = self._check(now, log)
         return self._decide(now, log, step) if isinstance(step, CheckEnded) else step
+
+    def following(self, now: float, entry: Entry) -> list[Entry]:
+        """The entries after the one from `advance` that wait for no farm, so that one write can store all.
+
+        Those are the seal, the merge and the first attempt. Call `stored` with each, in order.
+        """
+        if not self._log or self.phase not in (Phase.SEALING, Phase.MERGING):
+            return []
+        log, entries = self._log, list[Entry]()
+        if isinstance(entry, Accepted):
+            log = dataclasses.replace(log, contributions=log.contributions | entry.contributions)
+            entries.append(self._uploads.sealing(log))
+        if not isinstance(entry, Proposed):
+            entries.append(self._merge(log))
+        step = None if self._cause_to_stop(log) else self._check(now, log)
+        return [*entries, step] if isinstance(step, Attempted) else entries
+
+    def _check(self, now: float, log: RoundLog) -> Step:
+        may_check = self.has_gathered and (self.session or not self._awaits_redials(now, log))
+        return self._attempts.advance(now, log, self._last_call_s(log)) if may_check else None
 
     def _cause_to_stop(self, log: RoundLog) -> str:
         if self._publisher.lost:

@@ -78,8 +78,10 @@ class Uploads:
 
     def seal(self, log: RoundLog) -> Accepted | Sealed:
         """The entry for the last updates, and then the one that ends them."""
-        if self._unstored:
-            return self.accept(log)
+        return self.accept(log) if self._unstored else self.sealing(log)
+
+    def sealing(self, log: RoundLog) -> Sealed:
+        """The entry that ends the updates. Any that are waiting must be stored before it."""
         return Sealed(log.opened.round, min(log.opened.deadline_s, self._all_in_s))
 
     def accepted(self, log: RoundLog, entry: Accepted) -> None:

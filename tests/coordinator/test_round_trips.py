@@ -1,0 +1,29 @@
+"""How many of the store's transactions lie between a round's deadline and its signed outcome."""
+
+from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.records import Entry
+from lowmere.store.client import Put
+from lowmere.store.feeder_log import FeederLog
+from tests.coordinator.test_between_rounds import KEYS
+from tests.coordinator.test_stored_versions import A, B, C, cluster, in_virtual_time  # noqa: F401
+
+
+@in_virtual_time
+async def test_the_last_updates_the_seal_the_merge_and_the_attempt_are_one_write(cluster):  # noqa: F811
+    await cluster.found(A, B, C)
+    writes, apply = [], cluster.apply
+
+    def apply_and_note(conditions, then, otherwise):
+        puts = [each for each in then if isinstance(each, Put)]
+        if logged := [decode(each.value, Entry) for each in puts if each.key.startswith(KEYS.entry(2)[:-6])]:
+            writes.append(logged)
+        return apply(conditions, then, otherwise)
+
+    cluster.apply = apply_and_note
+    await cluster.until(2, 60)
+
+    assert cluster.versions() == {2}
+    kinds = [" ".join(type(each).__name__ for each in write) for write in writes]
+    assert kinds == ["Opened", "Accepted Sealed Proposed Attempted", "Summed", "Verified"]
+    _, loaded = await FeederLog(cluster, "feeder", cluster.owner.fence).load()
+    assert [each for each in loaded if each.round == 2] == [each for write in writes for each in write]
