@@ -127,6 +127,19 @@ def test_a_paused_replica_costs_no_more_each_time_while_the_others_have_no_owner
     assert 0 < max(spent_s for address, spent_s in made if address == "a") <= 4 * PATIENCE_S
 
 
+@pytest.mark.parametrize(("lasts_s", "is_at_once"), [(1.5 * PATIENCE_S, True), (0.1 * PATIENCE_S, False)])
+def test_a_farm_redials_at_once_unless_its_sessions_keep_breaking(lasts_s, is_at_once):
+    class Breaks(Scripted):
+        async def receive(self):
+            if self._messages:
+                return await super().receive()
+            await asyncio.sleep(lasts_s)
+            raise ConnectionResetError
+
+    made = dials(lambda address: Breaks(Welcome(1, PATIENCE_S)), 10)
+    assert all(spent_s == pytest.approx(lasts_s) for _, spent_s in made) == is_at_once
+
+
 def test_a_handshake_on_a_very_slow_line_is_given_all_the_time_that_it_needs():
     @contextlib.asynccontextmanager
     async def dial(address):

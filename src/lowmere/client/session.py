@@ -170,12 +170,13 @@ class Session:
 
     async def _try_next(self) -> None:
         """Dial one more address, and use the first connection that is made, until it ends."""
+        had_lasted = False
         if not self._dials.has_answer:
             self._dial_next()
             await self._wait_for_handshake()
         if (dial := self._dials.take()) and dial.connection:
             self._limits.shook_hands(_now_s(), dial.took_s)
-            lost = ""
+            lost, since_s = "", _now_s()
             try:
                 await self._converse(dial.address, dial.connection)
             except NewerFormat as error:
@@ -185,6 +186,7 @@ class Session:
                 self._note_trouble(lost := dial.address, error)
                 if self.owner:
                     log.info("lost %s", self.trouble)
+                    had_lasted = _now_s() - since_s > self._limits.patience_s
                 if isinstance(error, TimeoutError) and not self._has_hung_up:
                     self._limits.gave_up()
                     self._next = [other for other in self._next if other != dial.address]
@@ -193,8 +195,10 @@ class Session:
                 dial.close()
             if not self._dials.has_answer:
                 await self.pacing.wait(has_connection=False, lost=lost)
-        # At once after one failure, since a round may be waiting; then ever more slowly.
+        # At once after losing a session that had lasted, since a round may be waiting; then ever more slowly.
         self._failures += 1
+        if had_lasted:
+            return
         longest_s = self._limits.patience_s * 2.0 ** min(self._failures - 6, 1)
         if crowded_out := min(self._dials.crowded_out, 5):  # There are more farms than the queues hold.
             longest_s = QUEUED * self._limits.patience_s * 2.0 ** (crowded_out - 1)
