@@ -106,7 +106,9 @@ class Ownership:
         return self.survives() and (self._faults.stopped or self._schedule.now_s >= self.cut_off_until_s)
 
     async def _fault_hook(self, feeder_id: str, entry: Entry, is_stored: bool) -> None:
-        if self.fence % 2 and self.owner.machine:  # Like an owner of 0.7.0, it may die between any two entries.
+        if (
+            self.fence % 2 and self.owner.machine
+        ):  # Like an owner of 0.7.0, it may die between any two entries.
             self.owner.machine.following = lambda now, entry: []
         if self._faults.strikes("owner is usurped"):
             self._schedule.replace_soon(self)
