@@ -5,6 +5,7 @@ import pytest
 from lowmere.core.protocol.owner.gathering import UPLOAD, Gathering
 from lowmere.core.protocol.owner.outbox import Timer
 from lowmere.core.protocol.owner.participants import Participants
+from lowmere.core.protocol.owner.stragglers import LINGER_S
 from lowmere.core.protocol.settings import Timings
 
 FARMS = [f"farm-{number}" for number in range(200)]
@@ -38,3 +39,13 @@ def test_paced_farms_that_queue_to_connect_after_the_deadline_are_all_waited_for
 def test_the_time_before_the_deadline_does_not_lengthen_the_wait_for_a_farm_that_never_comes():
     back_s = [31.0] * 120 + [39.0] * 79  # Those of a lost relay find that out just before the deadline.
     assert ends_s(back_s, 40, began_s=30) == pytest.approx(39 + UPLOAD * Timings().grace_s, abs=0.11)
+
+
+@pytest.mark.parametrize(("back_s", "closes_s"), [(1.0, 3.0), (2.5, 2.5 + LINGER_S)])
+def test_only_a_farm_whose_update_is_not_stored_keeps_the_uploads_open(back_s, closes_s):
+    participants = Participants(0.0, Timings().grace_s, FARMS)
+    gathering = Gathering(0.0, participants, Timer(), FARMS, FARMS[1:])
+    gathering.joined(back_s, FARMS[0])
+    for site_id in FARMS:
+        gathering.joined(3.0, site_id)
+    assert gathering.has_ended(3.0, Timings()) and gathering.uploads_close_s == closes_s

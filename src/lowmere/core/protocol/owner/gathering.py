@@ -1,6 +1,7 @@
 """How long a new owner waits for its predecessor's farms to find it. Nothing here bears on safety."""
 
 import math
+from collections.abc import Collection, Iterable
 
 from lowmere.core.protocol.owner.outbox import Timer
 from lowmere.core.protocol.owner.participants import Participants
@@ -19,13 +20,21 @@ class Gathering:
     """
 
     def __init__(
-        self, now: float, participants: Participants, timer: Timer, has_updates: bool = False
+        self,
+        now: float,
+        participants: Participants,
+        timer: Timer,
+        roster: Collection[str] = (),
+        uploaded: Iterable[str] = (),
     ) -> None:
-        """`has_updates` says that nearly all are stored. The other farms have then had time to train."""
-        self._participants, self._timer, self._has_updates = participants, timer, has_updates
+        """`uploaded` are the farms whose updates are stored."""
+        self._participants, self._timer = participants, timer
+        self._lacking = set(roster).difference(uploaded)  # until each has found this owner
+        # The rest have then had time to train, and need only send their updates again.
+        self._has_updates = is_nearly_all(len(self._lacking), len(roster))
         self._returning = participants.awaited()  # farms that have yet to find this owner
         self._expected = len(self._returning)
-        self._began_s = self._last_back_s = now
+        self._began_s = self._last_back_s = self._last_lacking_s = now
         self._nearly_all_s = math.inf
         self.uploads_close_s = math.inf  # Once it has ended: when those that are back can have uploaded.
 
@@ -34,6 +43,9 @@ class Gathering:
         if site_id in self._returning:
             self._returning.remove(site_id)
             self._last_back_s = now
+        if site_id in self._lacking:
+            self._lacking.remove(site_id)
+            self._last_lacking_s = now
 
     def has_ended(self, now: float, timings: Timings, paced_until_s: float | None = None) -> bool:
         """Whether the round may go on. Until then, the timer is set for when to ask again.
@@ -45,8 +57,8 @@ class Gathering:
         upload_s = UPLOAD * timings.grace_s
         if self._timer.reached(now, ends_s):
             self._participants.give_up_on(self._returning)
-            resend_s = min(upload_s, LINGER_S) if self._has_updates else upload_s
-            self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, now + resend_s)
+            sent_s = self._last_lacking_s + min(upload_s, LINGER_S) if self._has_updates else now + upload_s
+            self._returning, self.uploads_close_s = set(), min(self.uploads_close_s, max(now, sent_s))
         elif self.uploads_close_s == math.inf and is_nearly_all(len(self._returning), self._expected):
             self._nearly_all_s = min(self._nearly_all_s, now)
             from_s = max(self._began_s, paced_until_s or -math.inf)

@@ -51,7 +51,6 @@ from lowmere.core.protocol.owner.phases import (
 from lowmere.core.protocol.owner.publisher import Publisher
 from lowmere.core.protocol.owner.round_config import RoundConfig, RoundDelays
 from lowmere.core.protocol.owner.secagg_session import SecAggSession
-from lowmere.core.protocol.owner.stragglers import is_nearly_all
 from lowmere.core.protocol.owner.uploads import Uploads
 from lowmere.core.protocol.records import (
     Accepted,
@@ -120,10 +119,9 @@ class RoundMachine:
         self.are_redials_paced = False  # Then a farm that has uploaded may stay away until near the deadline.
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._attempts = Attempts(config, self.participants, self._progress, self._outbox, self._timer)
-        lacking = config.site_ids.difference(self._log.contributions if self._log else ())
-        has_updates = is_nearly_all(len(lacking), len(config.site_ids))
+        uploaded = self._log.contributions if self._log else ()
         # Until it ends, nothing is closed.
-        self._gathering = Gathering(now, self.participants, self._timer, has_updates)
+        self._gathering = Gathering(now, self.participants, self._timer, config.site_ids, uploaded)
 
     @property
     def phase(self) -> Phase:
