@@ -33,7 +33,8 @@ from tests.scale_check.plan import QUIET_S, SAMPLE_S, Plan, Run, feeder_id
 SET_UP_S, SET_UP_S_PER_FARM_AND_CORE = 35.0, 0.03  # to make the fleet, write the folders and found replicas
 HISTORY_BYTES_PER_S = 5e6
 # A new cluster evens out its feeders after a minute, which must be over before costs are measured.
-COLD_START_S, STARTING_S_PER_FARM_AND_CORE = 70.0, 0.035
+COLD_START_S, STARTING_S_PER_FARM_AND_CORE = 60.0, 0.035
+RESTART_S_PER_FARM = 0.001  # in which the replicas compare the store with their copies, one after another
 MOST_WHOLE_FARMS, WHOLE_PART = 1000, 0.01  # among light ones
 FARMS_PER_RELAY = 7000  # so that, with two of five replicas lost, none needs over 12,000 open files
 MEMORY, FOLDER_BYTES = Path("/dev/shm"), 100_000  # of one farm
@@ -121,7 +122,7 @@ def plan_of(given: argparse.Namespace) -> Plan:
         chances=Chances(late=given.unreliable, reconnect=given.unreliable, silent=given.silent),
         seed=given.seed,
         whole_farms=min(whole, farms) if given.light else farms,
-        warm_s=given.warm_s or COLD_START_S + starting_s + QUIET_S,
+        warm_s=given.warm_s or COLD_START_S + RESTART_S_PER_FARM * farms + starting_s + QUIET_S,
         spread_s=math.ceil(max(each.deadline_s for each in delays.values())),
         history_days=given.history_days,
         uplink_mbit_s=given.uplink_mbit_s,
