@@ -57,6 +57,7 @@ async def attend(owner, connection, card, ready=None, relay=None, boot=b""):
             elif not isinstance(message, Sealed):
                 owner.received(connection, message)
             elif taken := port.book.take(owner._clock.uptime_s(), message.data, connection, True):
-                owner.take_datagrams(RELAY, [taken[1]])
+                owner.datagrams.hold(RELAY, [taken[1]])
+                owner.take_datagrams()
     finally:
         owner.left(connection)

@@ -11,6 +11,7 @@ from lowmere.replica.link.batches import Link, Wire
 from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, PACE_S, Coalescer
 from lowmere.replica.link.messages import Admit, ForRelay, Forward, LinkMessage
 from lowmere.replica.owner.fence_reader import FenceReader
+from lowmere.replica.worker.tick_batcher import TickBatcher
 from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.layout import FeederKeys
@@ -69,7 +70,9 @@ async def test_a_paced_link_sends_ticks_messages_together_and_holds_back_no_othe
         batches.append(len(decode(data, list[LinkMessage])))
 
     link = Link(Wire(send, asyncio.Event().wait), beat_s=60)
-    link.pace_s, running = PACE_S, asyncio.create_task(link.run(print))
+    batcher = TickBatcher(link.send_paced)
+    batcher.pace_s, link.on_paced = PACE_S, batcher.wake
+    running = asyncio.gather(link.run(print), batcher.run())
     await sleep_to_multiple(PACE_S)
     batches.clear()
     for feeder_id in "abc":

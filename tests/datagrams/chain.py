@@ -56,7 +56,7 @@ class Chain:
         replayed = [(r, each) for r, book in self.books.items() for each in book.replay(now_s, FEEDER)]
         for relay, arrival in replayed:
             if relay not in self.paused:
-                self.owner.take(now_s + OWNER_AHEAD_S, relay, arrival)
+                self.owner.take(now_s + OWNER_AHEAD_S, relay, [arrival])
         return [arrival for _, arrival in replayed]
 
     def carry(self, now_s: float, datagrams: list[tuple[Path, bytes]]) -> list[str | None]:
@@ -67,7 +67,8 @@ class Chain:
             if path.address in self.paused or (self.drops_udp and not path.is_tls):
                 continue
             if (taken := self.books[path.address].take(now_s, data, path, path.is_tls)) and self.owner:
-                sites.append(self.owner.take(now_s + OWNER_AHEAD_S, path.address, taken[1]))
+                heard = self.owner.take(now_s + OWNER_AHEAD_S, path.address, [taken[1]])
+                sites.append(heard[0][0] if heard else None)
         return sites
 
     def signal(self, now_s: float, cut: int = 0) -> None:

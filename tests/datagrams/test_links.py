@@ -45,7 +45,8 @@ class Owner:
 
     def send(self, message: Arrivals | FarmNames | Replies, size: int) -> None:
         if isinstance(message, Arrivals):
-            self.heard += [report for _, report, _ in self.datagrams.take("a", message.arrivals)]
+            self.datagrams.hold("a", message.arrivals)
+            self.heard += [report for _, report, _ in self.datagrams.take()[0]]
         else:
             self.port.from_worker(self, message)
 

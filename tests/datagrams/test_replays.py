@@ -71,7 +71,7 @@ def test_a_report_that_is_sent_a_thousand_times_gets_one_reply_at_its_first_addr
     ((_, data),), book = chain.farm.report(30), chain.books["a"]
     taken = [book.take(30 + copy / 10, data, f"address {copy}", False) for copy in range(1000)]
     assert taken[1:] == [None] * 999
-    chain.owner.take(30 + OWNER_AHEAD_S, "a", taken[0][1])
+    chain.owner.take(30 + OWNER_AHEAD_S, "a", [taken[0][1]])
     chain.signal(31)
     assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal(replies)] == ["address 0"]
 
@@ -80,7 +80,7 @@ def test_a_retry_has_a_new_nonce_and_is_answered_at_its_own_address(chain):
     book = chain.books["a"]
     for address in "before", "after its router restarted":
         ((_, data),) = chain.farm.report(30)
-        chain.owner.take(30 + OWNER_AHEAD_S, "a", book.take(30, data, address, False)[1])
+        chain.owner.take(30 + OWNER_AHEAD_S, "a", [book.take(30, data, address, False)[1]])
     chain.signal(31)
     assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal(replies)] == [address]
 

@@ -68,8 +68,8 @@ def test_a_farm_whose_relay_is_known_to_be_lost_gets_that_ticks_signal_at_its_fi
     chain = settled()
     chain.paused.add("a")
     chain.owner.lose("a")
-    assert chain.owner.can_signal(60.5 + OWNER_AHEAD_S, SITE)
-    assert not chain.owner.can_signal(80 + OWNER_AHEAD_S, SITE)
+    assert chain.owner.can_signal(60.5 + OWNER_AHEAD_S, [SITE]) == [True]
+    assert chain.owner.can_signal(80 + OWNER_AHEAD_S, [SITE]) == [False]
     chain.run(60, 63)
     assert chain.farm.receiver.held.issued_s == 60.5
 

@@ -49,11 +49,14 @@ class _Log(logging.Handler):
 def _datagrams_overheard(record: Callable[[NamedTuple], None]) -> Iterator[None]:
     """Each message once, before it is sealed."""
 
-    def reply(routes: FarmRoutes, now_s: float, site_id: str, payload: bytes, reply=FarmRoutes._send, **kind):
-        is_kept = kind["is_signal"] and routes.can_signal(now_s, site_id)  # until it has found another relay
-        if ((is_sent := reply(routes, now_s, site_id, payload, **kind)) or is_kept) and payload:
-            record(OwnerSaid(routes._fence, site_id, to_farm(payload), None))
-        return is_sent
+    def reply(routes: FarmRoutes, now_s: float, site_ids, payload: bytes, reply=FarmRoutes._send, **kind):
+        site_ids = list(site_ids)
+        can_signal = routes.can_signal(now_s, site_ids)  # It is then kept until the farm finds another relay.
+        unreached = reply(routes, now_s, site_ids, payload, **kind)
+        for site_id, can in zip(site_ids, can_signal, strict=True):
+            if payload and (site_id not in unreached or (can and kind["is_signal"])):
+                record(OwnerSaid(routes._fence, site_id, to_farm(payload), None))
+        return unreached
 
     def report(ticks: TickClient, message: object, *path: object, report=TickClient.send) -> None:
         if ticks.is_running:

@@ -16,7 +16,7 @@ from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
 from lowmere.replica.ownership.patience import Patience, beats_behind_queue
 from lowmere.runtime.tcp_info import TcpInfo
-from lowmere.runtime.timers import sleep_to_multiple, until_multiple_s
+from lowmere.runtime.timers import sleep_to_multiple
 
 BATCH_BYTES = 64 * 2**10
 SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
@@ -89,9 +89,10 @@ class Link:
     def __init__(self, wire: Wire, beat_s: float) -> None:
         self.beat_s = beat_s  # between signs of life, which are empty batches
         self.is_local = False  # Both ends are on one replica.
-        self.pace_s = 0.0  # Ticks' messages wait for a multiple of this, so that many feeders share a batch.
+        # If set, ticks' messages call it, and wait for `send_paced`.
+        self.on_paced: Callable[[], None] | None = None
         self._wire = wire
-        self._paced: asyncio.TimerHandle | None = None
+        self._has_paced = False
         self._batch: list[LinkMessage] = []
         self._batch_bytes = self._unsent_bytes = self._silent_beats = 0
         self.patience = Patience()  # Give it that of the last link between the same two processes.
@@ -112,12 +113,16 @@ class Link:
         self._batch_bytes += ITEM_BYTES + size_bytes
         if self._batch_bytes >= BATCH_BYTES:
             self._seal()
-        if self._sealed or not (can_wait or (self.pace_s and is_urgent(message))):
+        if self._sealed or not (can_wait or (self.on_paced and is_urgent(message))):
             self._has_work.set()
-        elif not (can_wait or self._paced):
-            self._paced = asyncio.get_running_loop().call_later(
-                until_multiple_s(self.pace_s), self._has_work.set
-            )
+        elif self.on_paced and not (can_wait or self._has_paced):
+            self._has_paced = True
+            self.on_paced()
+
+    def send_paced(self) -> None:
+        """Send now any of ticks' messages that are waiting."""
+        if self._has_paced:
+            self._has_work.set()
 
     def write(self, session: int, framed: bytes) -> None:
         """Queue a frame for a session's peer. Equal frames cross the link once, if that reorders nothing."""
@@ -212,9 +217,7 @@ class Link:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
-            if self._paced:
-                self._paced.cancel()
-                self._paced = None
+            self._has_paced = False
             self._seal()
             while self._sealed:
                 await self._wire.send(self._sealed[0])

@@ -9,7 +9,14 @@ from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
 from lowmere.core.protocol.datagrams.sealing import NAME_BYTES, farm_name, with_any_key
 from lowmere.core.protocol.editions.messages import EditionToFarm, EditionWanted
-from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickTiming, TickToFarm
+from lowmere.core.protocol.live_sum.messages import (
+    EntryAnswer,
+    HeardReport,
+    TickFromFarm,
+    TickReport,
+    TickTiming,
+    TickToFarm,
+)
 from lowmere.core.protocol.replica_list import Credentials
 from lowmere.core.protocol.signal_messages import Signal
 from lowmere.replica.link.batches import Link
@@ -45,6 +52,7 @@ class DatagramLink:
         self._register: Register | None = None
         self._names = FarmNames(feeder_id, fence, b"")
         self._relays: dict[str, Link] = {}  # by name
+        self._held: list[tuple[str, float, list[Arrival]]] = []  # each with its relay, and when it came
         self._untimed: set[str] = set()  # farms whose last datagram was an empty knock
 
     async def run(self) -> NoReturn:
@@ -91,33 +99,39 @@ class DatagramLink:
         self.follow_register()
         self.routes.greeted(self._clock.uptime_s(), site_id, boot)
 
-    def take(
-        self, relay: str, arrivals: list[Arrival]
-    ) -> list[tuple[str, TickFromFarm | EditionWanted, float]]:
-        """The messages in a relay's datagrams, each with its site and its age. Others are passed over."""
+    def hold(self, relay: str, arrivals: list[Arrival]) -> None:
+        """Keep a relay's datagrams for the next `take`."""
+        self._held.append((relay, self._clock.uptime_s(), arrivals))
+
+    def take(self) -> tuple[list[HeardReport], list[tuple[str, EntryAnswer | EditionWanted]]]:
+        """The reports in the held datagrams, and their other messages, each after its site."""
         self.follow_register()
-        if self.on_traffic:
-            self.on_traffic(relay, arrivals)
-        now_s, heard = self._clock.uptime_s(), []
-        for arrival in arrivals:
-            if not (site_id := self.routes.take(now_s, relay, arrival)):
-                continue
-            if not arrival.payload:
-                self._untimed.add(site_id)
-                continue
-            self._untimed.discard(site_id)
-            try:
-                heard.append((site_id, _read(arrival.payload), arrival.age_s + arrival.waited_s))
-            except Malformed:
-                continue
+        now_s, held, self._held = self._clock.uptime_s(), self._held, []
+        reports, others, untimed = [], [], self._untimed
+        for relay, came_s, arrivals in held:
+            if self.on_traffic:
+                self.on_traffic(relay, arrivals)
+            for site_id, arrival in self.routes.take(now_s, relay, arrivals, held_s := now_s - came_s):
+                if not arrival.payload:
+                    untimed.add(site_id)
+                    continue
+                if untimed:
+                    untimed.discard(site_id)
+                try:
+                    message = _read(arrival.payload)
+                except Malformed:
+                    continue
+                if isinstance(message, TickReport):
+                    reports.append((site_id, message, held_s + arrival.age_s + arrival.waited_s))
+                else:
+                    others.append((site_id, message))
         self._flush()
-        return heard
+        return reports, others
 
     def reached(self, site_ids: Iterable[str]) -> list[bool]:
         """Whether each of these farms can be sent a signal."""
         self.follow_register()
-        now_s = self._clock.uptime_s()
-        return [self.routes.can_signal(now_s, site_id) for site_id in site_ids]
+        return self.routes.can_signal(self._clock.uptime_s(), site_ids)
 
     def send(self, site_ids: list[str], message: TickToFarm) -> list[str]:
         """Send a message in reply to these farms' last datagrams. Returns those whose sessions must bring it.

@@ -1,12 +1,11 @@
 """An owner's side of editions: it names each, knows which farms hold it, and gives it to those that ask."""
 
 import hashlib
-from collections.abc import Iterable
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.editions.messages import Edition, EditionNamed, EditionWanted, GreetNow
 from lowmere.core.protocol.editions.pieces import Orders, pieces_of
-from lowmere.core.protocol.live_sum.messages import TickFromFarm, TickReport
+from lowmere.core.protocol.live_sum.messages import EntryAnswer, HeardReport
 from lowmere.core.protocol.messages import NewRoundInputs
 from lowmere.core.protocol.overrides import Overrides
 from lowmere.core.protocol.owner.by_tariff import by_tariff
@@ -50,29 +49,28 @@ class Editions:
         since_s = self._clock.uptime_s() - OVERDUE_S
         return {site_id for site_id, behind_s in self._behind_s.items() if behind_s < since_s}
 
-    def take(
-        self, machine: RoundMachine, heard: Iterable[tuple[str, TickFromFarm | EditionWanted, float]]
-    ) -> list[tuple[str, TickFromFarm, float]]:
-        """Act on what farms' datagrams say of editions. Returns their messages for the live sum."""
-        for_the_sum: list[tuple[str, TickFromFarm, float]] = []
-        wanted, behind, digest = dict[str, EditionWanted](), [], self.current.digest
-        for site_id, message, age_s in heard:
-            if isinstance(message, EditionWanted):
-                wanted[site_id] = message
+    def note_reports(self, reports: list[HeardReport]) -> None:
+        """Note which edition each farm holds, and name the present one to those that lack it."""
+        behind, digest = [], self.current.digest
+        for site_id, report, _ in reports:
+            if report.edition is None:
                 continue
-            for_the_sum.append((site_id, message, age_s))
-            if isinstance(message, TickReport) and message.edition is not None:
-                self.acknowledged[site_id] = message.edition
-                if message.edition == digest:
-                    self._behind_s.pop(site_id, None)
-                else:
-                    self._behind_s.setdefault(site_id, self._clock.uptime_s())
-                    behind.append(site_id)
+            self.acknowledged[site_id] = report.edition
+            if report.edition != digest:
+                self._behind_s.setdefault(site_id, self._clock.uptime_s())
+                behind.append(site_id)
+            elif self._behind_s:
+                self._behind_s.pop(site_id, None)
         if behind:
             self._datagrams.tell(behind, EditionNamed(self.current))
-        if wanted:
+
+    def answer(
+        self, machine: RoundMachine, heard: list[tuple[str, EntryAnswer | EditionWanted]]
+    ) -> list[tuple[str, EntryAnswer]]:
+        """Answer the farms that ask for the edition. Returns the other messages, which are keepers'."""
+        if wanted := {site_id: each for site_id, each in heard if isinstance(each, EditionWanted)}:
             self._answer(machine, wanted)
-        return for_the_sum
+        return [(site_id, each) for site_id, each in heard if isinstance(each, EntryAnswer)]
 
     def greeted(self, site_id: str) -> None:
         """Stop naming a farm, since its new session brings the edition."""

@@ -10,7 +10,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from lowmere.core.live.feeder_loop import FeederLoop
-from lowmere.core.protocol.datagrams.messages import Arrival, Sealed
+from lowmere.core.protocol.datagrams.messages import Sealed
 from lowmere.core.protocol.editions.messages import EditionWanted
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready
@@ -274,11 +274,12 @@ class Owner:
                 machine.received(self._now(), site_id, message)
         self._flush(machine)
 
-    def take_datagrams(self, relay: str, arrivals: list[Arrival]) -> None:
-        """Take farms' datagrams from a relay."""
+    def take_datagrams(self) -> None:
+        """Take the farms' datagrams that `datagrams` holds."""
         if machine := self.machine:
-            heard = self.datagrams.take(relay, arrivals)
-            self.live_sum.received_datagrams(self.editions.take(machine, heard))
+            reports, others = self.datagrams.take()
+            self.editions.note_reports(reports)
+            self.live_sum.received_datagrams(reports, self.editions.answer(machine, others))
 
     def _served(self) -> Register | None:
         """The register, unless farms must not go by this owner."""

@@ -7,14 +7,14 @@ both: meters are asked for readings only while batteries are summed, and otherwi
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
-from lowmere.core.protocol.live_sum.messages import LiveFromFarm, Ready, TickFromFarm, TickReport, TickToFarm
+from lowmere.core.protocol.live_sum.messages import EntryAnswer, HeardReport, LiveFromFarm, Ready, TickToFarm
 from lowmere.core.protocol.live_sum.owner import OwnerLiveSum, OwnerStart
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.record import SumRecord
@@ -59,6 +59,7 @@ class LiveSum:
         self.signals: SignalSender | None = None  # while the feeder is loaded
         # Sends a tick's message to these farms, and returns those that it must go to in their sessions.
         self.send_datagrams: Callable[[list[str], TickToFarm], list[str]] = lambda site_ids, message: site_ids
+        self.take_held: Callable[[], object] = bool  # Has the owner take the datagrams that wait for a batch.
         self.noise_kw, self.has_posted_meter = 0.0, False
         self.absences = AbsenceNotices(connections)
         self._is_unstored = asyncio.Event()
@@ -84,6 +85,7 @@ class LiveSum:
     async def run(self) -> NoReturn:
         """Do what is due, until cancelled."""
         while True:
+            self.take_held()  # No tick may close without a report that came in time.
             now_s = self._clock.now_s()
             self.machine.advance(self._clock.uptime_s())
             self._flush()
@@ -175,13 +177,11 @@ class LiveSum:
         """Take a message from a farm's session."""
         self._take(self.machine.received(self._clock.uptime_s(), site_id, message))
 
-    def received_datagrams(self, heard: Iterable[tuple[str, TickFromFarm, float]]) -> None:
-        """Take farms' messages, each with its site and how long ago it reached a relay."""
-        now_s, reports = self._clock.uptime_s(), []
-        for site_id, message, age_s in heard:
-            if isinstance(message, TickReport):
-                reports.append((site_id, message, age_s))
-            elif reading := self.machine.received(now_s, site_id, message, age_s):
+    def received_datagrams(self, reports: list[HeardReport], answers: list[tuple[str, EntryAnswer]]) -> None:
+        """Take farms' reports, and keepers' answers."""
+        now_s = self._clock.uptime_s()
+        for site_id, answer in answers:
+            if reading := self.machine.received(now_s, site_id, answer):
                 self._take(reading)
         if reports:
             self.machine.received_reports(now_s, reports)

@@ -113,7 +113,7 @@ class Worker:
             self._claims(), connect, self._begin_session, self._take_notice, self._owner_of
         )
         self._shedding = Shedding(clock.uptime_s)
-        self.relays.timing_ticks = self._shedding.timing
+        self.relays.batcher.timing = self._shedding.timing
 
     async def run(self) -> None:
         """Serve until cancelled."""

@@ -24,6 +24,7 @@ from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.ownership.patience import Patience
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.worker.relayed_session import RelayedSession
+from lowmere.replica.worker.tick_batcher import TickBatcher
 from lowmere.runtime.pki.replica_list_cache import ReplicaListCache
 from lowmere.runtime.pki.websocket import DialProgress, open_websocket, receive_bytes
 from lowmere.runtime.tcp_info import tcp_info
@@ -104,7 +105,7 @@ class RelayLinks:
         """`begin` is given each new session with a farm's first message, or None for a meter."""
         self.bad_peers = RateLimitedLog()
         self.on_owner: Callable[[], object] = bool  # called before an owner gets datagrams, for a simulation
-        self.timing_ticks: Callable[[int], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
+        self.batcher = TickBatcher(self._send_paced)
         self._claims, self._registered = claims, wire.Registered(b"")
         self._connect, self._begin, self._on_notice = connect, begin, on_notice
         self._wanted: Mapping[str, str] = {claims.worker.address: claims.worker.replica}
@@ -143,9 +144,9 @@ class RelayLinks:
 
     def pace(self, sizes: Collection[int]) -> None:
         """Have ticks' messages wait for each other, if feeders of these sizes can share batches."""
-        pace_s = PACE_S * (sum(sizes) - max(sizes, default=0) >= MANY_FARMS)
+        self.batcher.pace_s = PACE_S * (sum(sizes) - max(sizes, default=0) >= MANY_FARMS)
         for relay in self._relays:
-            relay.link.pace_s = pace_s
+            relay.link.on_paced = self.batcher.wake if self.batcher.pace_s else None
 
     def lost_by_relay(self) -> list[tuple[str, frozenset[WorkerId]]]:
         """For each linked relay: its replica, and the workers that it has lost."""
@@ -156,6 +157,7 @@ class RelayLinks:
         dialling: dict[tuple[str, str], asyncio.Task[None]] = {}
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.batcher.run())
                 while True:
                     self._has_news.clear()
                     for relay in sorted(self._wanted.items() - dialling.keys()):
@@ -199,24 +201,28 @@ class RelayLinks:
             for session in relay.sessions.values():
                 session.end()
             for owner in filter(None, map(self._owner_of, self._claims.fences)):
+                self.batcher.take(owner)  # first, or its farms would keep routes through the lost relay
                 with owner.guard:
                     owner.relay_lost(relay.name)
 
     def _introduce(self, relay: _LinkedRelay, feeder_ids: Iterable[str]) -> None:
         for owner in filter(None, map(self._owner_of, feeder_ids)):
             self.on_owner()
+            owner.live_sum.take_held = partial(self.batcher.take, owner)
             with owner.guard:
                 owner.relay_linked(ShareHolder(relay.name, partial(self._ask, relay)))
                 owner.datagrams.link(relay.name, relay.link)
 
     def _hear(self, relay: _LinkedRelay, message: wire.LinkMessage) -> None:
         match message:
-            case wire.Forward() if session := relay.sessions.get(message.session):
-                session.deliver(message.data)
+            case Arrivals():
+                owner = self._owner_of(message.feeder_id)
+                if owner and not (self._is_outdated(message) or owner.datagrams.is_shed):
+                    self.batcher.add(owner, relay.name, message.arrivals)
             case wire.ForOwner():
                 self._take_sums(relay, message)
-            case Arrivals() if not self._is_outdated(message):
-                self._take_arrivals(relay, message)
+            case wire.Forward() if session := relay.sessions.get(message.session):
+                session.deliver(message.data)
             case wire.Attach() if not self._is_outdated(message):
                 holder = ShareHolder(relay.name, partial(self._ask, relay))
                 relay.sessions[message.session] = begun = RelayedSession(
@@ -245,10 +251,9 @@ class RelayLinks:
             for message in batch.messages:
                 owner.from_relay(relay.name, message)
 
-    def _take_arrivals(self, relay: _LinkedRelay, batch: Arrivals) -> None:
-        if (owner := self._owner_of(batch.feeder_id)) and not owner.datagrams.is_shed:
-            with owner.guard, self.timing_ticks(len(batch.arrivals)):
-                owner.take_datagrams(relay.name, batch.arrivals)
+    def _send_paced(self) -> None:
+        for relay in self._relays:
+            relay.link.send_paced()
 
     def _is_outdated(self, session: RelayedSession | wire.Attach | wire.ForOwner | Arrivals) -> bool:
         return bool(session.fence) and self._claims.fences.get(session.feeder_id) != session.fence

@@ -6,9 +6,9 @@ after the farm had sent it. So each reply tells the farm how old a signal can be
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from itertools import compress
 
 from msgspec import Struct
 
@@ -29,15 +29,23 @@ GRANT_ENDS_S = LIFE_S + 6
 IDLE_AFTER_S = PERIOD_S + 1  # with no signal for any farm, after which each request is answered at once
 CROSSING_S = 0.5  # A request that lacks a signal so soon after it may only have crossed it on the way.
 OVERDUE_S = TICK_S + 0.25  # since a farm's last datagram
+_OVER_TLS = " over TLS"
+
+_Requests = defaultdict[str, list[tuple[bytes, int]]]
+
+
+def _no_requests() -> _Requests:
+    return defaultdict(list)
 
 
 class _Route(Struct, gc=False):
+    relay: str
     header: bytes
     stamp: int
     heard_s: float
 
 
-class _Signalled(NamedTuple):
+class _Signalled(Struct, frozen=True, gc=False):
     at_s: float
     receipt: int
     payload: bytes
@@ -50,7 +58,7 @@ class _Farm:
     boot: bytes
     heard_s: float  # when it greeted us, or its newest datagram came
     newest: int = -1  # counter
-    routes: dict[tuple[str, bool], _Route] = field(default_factory=dict)  # by relay, and whether over TLS
+    routes: dict[str, _Route] = field(default_factory=dict)  # by relay, with _OVER_TLS after any such
     signalled: _Signalled | None = None
     signals_from_s: float = -math.inf  # Until then, another boot may hold a grant.
     has_session: bool = False
@@ -70,7 +78,8 @@ class FarmRoutes:
         self._all_heard_s = math.inf  # Every farm that is expected has been heard since.
         self._overdue: dict[str, None] = {}  # at the last look
         self.silent: set[str] = set()
-        self._outbox: defaultdict[tuple[str, bytes, bool], list[tuple[bytes, int]]] = defaultdict(list)
+        # The requests to answer: by payload and whether it is a signal, and then by relay.
+        self._outbox: defaultdict[tuple[bytes, bool], _Requests] = defaultdict(_no_requests)
 
     def register(self, sites: Mapping[bytes, str]) -> None:
         """Serve these names, each for its site. A farm whose name has gone loses its routes."""
@@ -90,71 +99,77 @@ class FarmRoutes:
     def left(self, now_s: float, site_id: str) -> None:
         """Note that a farm's session has ended, and so has its TLS connection."""
         if farm := self._farms.get(site_id):
-            farm.routes = {way: route for way, route in farm.routes.items() if not way[1]}
+            farm.routes = {way: route for way, route in farm.routes.items() if way == route.relay}
             farm.has_session = False
 
-    def take(self, now_s: float, relay: str, arrival: Arrival) -> str | None:
-        """The site that a datagram speaks for; None if it may speak for none."""
-        header, heard_s = arrival.header, now_s - arrival.age_s
-        name, boot, counter = split_header(header)
-        if not (site_id := self._sites.get(name) or self._sites.get(with_any_key(name))):
-            return None
-        farm = self._farms.get(site_id)
-        if not farm or (farm.boot != boot and not farm.has_session and heard_s > farm.heard_s + OTHER_BOOT_S):
-            farm = self._serve(site_id, boot, heard_s)
-        if farm.boot != boot:
-            self._note_other_boot(farm, heard_s)
-        if farm.boot != boot or counter <= farm.newest - REORDERING:
-            return None
-        is_new = not farm.routes or now_s >= farm.heard_s + ROUTE_LIFE_S
-        if counter > farm.newest:
-            farm.newest = counter
-            if heard_s > farm.heard_s:
-                farm.heard_s = heard_s
-            if not farm.is_expected:
-                self._expect(site_id)
-        known = farm.routes.get(way := (relay, arrival.is_over_tls))
-        if arrival.age_s <= ROUTE_LIFE_S and not (known and known.header > header):
-            route = farm.routes[way] = _Route(header, math.ceil(now_s * STEPS_PER_S), heard_s)
+    def take(
+        self, now_s: float, relay: str, arrivals: list[Arrival], held_s: float = 0.0
+    ) -> list[tuple[str, Arrival]]:
+        """Those of a relay's datagrams that may speak for a site, each after it. They came `held_s` ago."""
+        sites, farms, taken = self._sites, self._farms, []
+        stamp, over_tls = math.ceil((now_s - held_s) * STEPS_PER_S), relay + _OVER_TLS
+        is_idle, unrouted_s = now_s > self._signalled_s + IDLE_AFTER_S, now_s - ROUTE_LIFE_S
+        for arrival in arrivals:
+            header, heard_s = arrival.header, now_s - arrival.age_s
+            name, boot, counter = split_header(header)
+            if not (site_id := sites.get(name) or sites.get(with_any_key(name))):
+                continue
+            farm = farms.get(site_id)
+            if not ((farm and farm.boot == boot) or (farm := self._new_boot(site_id, boot, heard_s))):
+                continue
+            is_new = not farm.routes or farm.heard_s <= unrouted_s
+            if counter > farm.newest:
+                farm.newest = counter
+                if heard_s > farm.heard_s:
+                    farm.heard_s = heard_s
+                if not farm.is_expected:
+                    self._expect(site_id)
+            elif counter <= farm.newest - REORDERING:
+                continue
+            taken.append((site_id, arrival))
+            known = farm.routes.get(way := over_tls if arrival.is_over_tls else relay)
+            if heard_s < unrouted_s or (known and known.header > header):
+                continue
+            farm.routes[way] = _Route(relay, header, stamp, heard_s)
             last, farm.is_rerouting = farm.signalled, False
             if (
                 last
                 and last.receipt != arrival.receipt
                 and bool(known) * CROSSING_S <= now_s - last.at_s < PERIOD_S
             ):
-                self._reply(relay, route, last.payload, is_signal=True)
-            elif is_new or now_s > self._signalled_s + IDLE_AFTER_S:
-                self._reply(relay, route, b"", is_signal=False)
+                self._outbox[last.payload, True][relay].append((header, stamp))
+            elif is_new or is_idle:
+                self._outbox[b"", False][relay].append((header, stamp))
             else:
                 self._unanswered[site_id] = None
-        return site_id
+        return taken
 
     def site_of(self, header: bytes) -> str | None:
         """The site whose name is in a datagram's header, if that is served."""
         name = split_header(header)[0]
         return self._sites.get(name) or self._sites.get(with_any_key(name))
 
-    def can_signal(self, now_s: float, site_id: str) -> bool:
-        """Whether a signal would get to this farm: at once, or when it has found another relay."""
-        farm = self._farms.get(site_id)
-        return bool(
-            farm
-            and (farm.routes or farm.is_rerouting)
+    def can_signal(self, now_s: float, site_ids: Iterable[str]) -> list[bool]:
+        """Whether a signal would get to each of these farms: at once, or when it has found another relay."""
+        return [
+            farm is not None
+            and (farm.is_rerouting or bool(farm.routes))
             and farm.signals_from_s <= now_s < farm.heard_s + ROUTE_LIFE_S
-        )
+            for farm in map(self._farms.get, site_ids)
+        ]
 
     def send(self, now_s: float, site_ids: Iterable[str], payload: bytes) -> list[str]:
         """Send these farms a payload that is no signal. Returns those that have no route."""
-        return [each for each in site_ids if not self._send(now_s, each, payload, is_signal=False)]
+        return self._send(now_s, site_ids, payload, is_signal=False)
 
-    def signal(self, now_s: float, site_ids: Iterable[str], signal: Signal) -> None:
+    def signal(self, now_s: float, site_ids: Sequence[str], signal: Signal) -> None:
         """Send these farms a signal. Call `end_signals` after the last."""
         signalled = _Signalled(now_s, receipt_of(signal), encode(signal))
+        site_ids = list(compress(site_ids, self.can_signal(now_s, site_ids)))
         for site_id in site_ids:
-            if self.can_signal(now_s, site_id):
-                self._farms[site_id].signalled = signalled
-                self._unanswered.pop(site_id, None)
-                self._send(now_s, site_id, signalled.payload, is_signal=True)
+            self._farms[site_id].signalled = signalled
+            self._unanswered.pop(site_id, None)
+        self._send(now_s, site_ids, signalled.payload, is_signal=True)
 
     def end_signals(self, now_s: float) -> None:
         """Tell the farms that got none of these signals that they were heard, so that they don't retry."""
@@ -181,18 +196,27 @@ class FarmRoutes:
     def lose(self, relay: str) -> None:
         """Forget the routes through a relay."""
         for farm in self._farms.values():
-            farm.is_rerouting |= (relay, False) in farm.routes
-            farm.routes = {way: route for way, route in farm.routes.items() if way[0] != relay}
+            farm.is_rerouting |= relay in farm.routes
+            farm.routes = {way: route for way, route in farm.routes.items() if route.relay != relay}
 
     def outbox(self) -> list[tuple[str, Replies]]:
         """The replies to send since the last call, each with its relay."""
         if not self._outbox:
             return []
-        outbox, self._outbox = self._outbox, defaultdict(list)
+        outbox, self._outbox = self._outbox, defaultdict(_no_requests)
         return [
             (relay, Replies(self._feeder_id, self._fence, payload, is_signal, requests))
-            for (relay, payload, is_signal), requests in outbox.items()
+            for (payload, is_signal), by_relay in outbox.items()
+            for relay, requests in by_relay.items()
         ]
+
+    def _new_boot(self, site_id: str, boot: bytes, heard_s: float) -> _Farm | None:
+        """Serve a boot that is not served yet, unless another may still be running."""
+        farm = self._farms.get(site_id)
+        if not farm or (not farm.has_session and heard_s > farm.heard_s + OTHER_BOOT_S):
+            return self._serve(site_id, boot, heard_s)
+        self._note_other_boot(farm, heard_s)
+        return None
 
     def _serve(self, site_id: str, boot: bytes, heard_s: float) -> _Farm:
         """Serve this boot in place of any other. It may be a copy on another computer, beside that one."""
@@ -215,17 +239,17 @@ class FarmRoutes:
         self._overdue.pop(site_id, None)
         self.silent.discard(site_id)
 
-    def _send(self, now_s: float, site_id: str, payload: bytes, *, is_signal: bool) -> bool:
-        farm = self._farms.get(site_id)
-        if not (farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S):
-            return False
-        if len(farm.routes) > 1:
-            newest = max(farm.routes.values(), key=lambda route: route.header)  # which no replay can be
-            since_s = newest.heard_s - SAME_TICK_S
-            farm.routes = {way: route for way, route in farm.routes.items() if route.heard_s >= since_s}
-        for (relay, _), route in farm.routes.items():
-            self._outbox[relay, payload, is_signal].append((route.header, route.stamp))
-        return True
-
-    def _reply(self, relay: str, route: _Route, payload: bytes, *, is_signal: bool) -> None:
-        self._outbox[relay, payload, is_signal].append((route.header, route.stamp))
+    def _send(self, now_s: float, site_ids: Iterable[str], payload: bytes, *, is_signal: bool) -> list[str]:
+        by_relay, unreached = self._outbox[payload, is_signal], []
+        for site_id in site_ids:
+            farm = self._farms.get(site_id)
+            if not (farm and farm.routes and now_s < farm.heard_s + ROUTE_LIFE_S):
+                unreached.append(site_id)
+                continue
+            if len(farm.routes) > 1:
+                newest = max(farm.routes.values(), key=lambda route: route.header)  # which no replay can be
+                since_s = newest.heard_s - SAME_TICK_S
+                farm.routes = {way: route for way, route in farm.routes.items() if route.heard_s >= since_s}
+            for route in farm.routes.values():
+                by_relay[route.relay].append((route.header, route.stamp))
+        return unreached

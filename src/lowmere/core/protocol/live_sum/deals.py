@@ -3,11 +3,11 @@
 import math
 import zlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from lowmere.core.protocol.live_sum.deal_window import FARMS_PER_STOCK, QUEUE_S, DealWindow
 from lowmere.core.protocol.live_sum.epoch import Epoch
-from lowmere.core.protocol.live_sum.messages import Ready
+from lowmere.core.protocol.live_sum.messages import HeardReport, Ready
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.presence import Presence
 from lowmere.core.protocol.live_sum.stocks import BATCH_WAIT_S, Send
@@ -126,12 +126,14 @@ class Deals:
         self._deal_if_due(now_s)
         self._ask_for_room(now_s)
 
-    def reported(self, now_s: float, site_id: str) -> None:
-        """Deal to a farm that was passed over for its silence."""
+    def reported(self, now_s: float, reports: Sequence[HeardReport]) -> None:
+        """Take reports for ticks that have begun, and deal to any farm that was put off for its silence."""
         for epoch in self.epochs:
-            if site_id in epoch.queue.put_off:
-                epoch.queue.reported(site_id)
-                self._window_due_s = min(self._window_due_s, now_s)
+            epoch.add_reports(reports)
+            for site_id, _, _ in reports if epoch.queue.put_off else ():
+                if site_id in epoch.queue.put_off:
+                    epoch.queue.reported(site_id)
+                    self._window_due_s = min(self._window_due_s, now_s)
 
     def stock_came(self, now_s: float, epoch: Epoch, site_id: str) -> None:
         """Widen the window, if this stock was awaited."""

@@ -13,16 +13,16 @@ from lowmere.core.protocol.live_sum.messages import (
     PIECE_BYTES,
     DealPads,
     EntryPiece,
+    HeardReport,
     Ready,
-    Share,
     StockSketch,
     StockTags,
-    TickReport,
 )
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.stocks import DealQueue, Passed, Send, StockChecks
 from lowmere.core.secagg.live.aggregator import Offer, fits, opened
 from lowmere.core.secagg.live.shares import (
+    BEYOND,
     JUST_BEYOND,
     SLOT_BYTES,
     Entry,
@@ -44,6 +44,8 @@ from lowmere.core.secagg.live.values import (
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
 Ages = NDArray[np.uint8]
+_BEYOND, _IS_DOUBTED = np.divmod(np.arange(2 * BEYOND + 2), 2)
+_FLAGS = np.array([_BEYOND > 0, _IS_DOUBTED > 0, _BEYOND > JUST_BEYOND])  # by mark
 
 
 class LastReports:
@@ -53,19 +55,14 @@ class LastReports:
         self.ticks, self.numbers = np.full((2, count), -1, np.int64)
         self.ciphers = np.zeros(count, np.int64)
         self.words = bytearray(count * SLOT_BYTES)
-        self.flags = np.zeros((3, count), bool)  # as for `reading_of`
+        self.marks = np.zeros(count, np.uint8)  # twice `beyond`, plus `is_doubted`
         # One element of a view costs a third of an array's.
-        self._cells = [each.data for each in (self.ticks, self.numbers, self.ciphers, *self.flags)]
+        self.cells = [each.data for each in (self.ticks, self.numbers, self.ciphers, self.marks)]
 
-    def put(self, place: int, tick: int, number: int, cipher: int, beyond: int, is_doubted: bool) -> None:
-        """Keep a report."""
-        ticks, numbers, ciphers, are_beyond, are_doubted, are_far = self._cells
-        ticks[place], numbers[place], ciphers[place] = tick, number, cipher
-        are_beyond[place], are_doubted[place], are_far[place] = beyond > 0, is_doubted, beyond > JUST_BEYOND
-
-    def is_news(self, place: int, tick: int, number: int) -> bool:
-        """Whether a report should replace the farm's last. An older stock waits for a newer one's silence."""
-        return tick > self._cells[0][place] + (LATE_TICKS if number < self._cells[1][place] else 0)
+    def flags(self) -> NDArray[np.bool_]:
+        """A copy of the marks, as for `reading_of`."""
+        flags: NDArray[np.bool_] = _FLAGS.take(self.marks, axis=1)
+        return flags
 
 
 class Asked(NamedTuple):
@@ -165,17 +162,26 @@ class Epoch:
 
     # Ticks.
 
-    def add_report(self, site_id: str, report: TickReport, share: Share) -> None:
-        """Keep a report as its farm's last, if it is news and its tag is ours. Its tick must have begun."""
-        place, tick, (_, number, cipher, words, tag) = self._places.get(site_id), report.tick, share
-        if place is None or not self._last.is_news(place, tick, number):
-            return
-        if self.tagger.accepts(place, number, tick, words, tag):
-            self._last.put(place, tick, number, cipher, report.beyond, report.is_doubted)
-            self._last.words[place * SLOT_BYTES : (place + 1) * SLOT_BYTES] = words
-            self.stocked.add(site_id)
-            if site_id in self._receipts and self._receipts[site_id].number == number:
-                del self._receipts[site_id]
+    def add_reports(self, reports: Iterable[HeardReport]) -> None:
+        """Keep each report as its farm's last, if it is news and has our tag. Its tick must have begun."""
+        name, places, accepts = self.terms.epoch, self._places, self.tagger.accepts
+        (ticks, numbers, ciphers, marks), all_words = self._last.cells, self._last.words
+        for site_id, report, _ in reports:
+            for epoch, number, cipher, words, tag in report.shares:
+                if epoch != name or (place := places.get(site_id)) is None:
+                    continue
+                tick, last = report.tick, ticks[place]
+                # An older stock waits for a newer one's silence.
+                is_news = tick > (last + LATE_TICKS if number < numbers[place] else last)
+                if not (is_news and accepts(place, number, tick, words, tag)):
+                    continue
+                ticks[place], numbers[place], ciphers[place] = tick, number, cipher
+                marks[place], start = 2 * report.beyond + report.is_doubted, place * SLOT_BYTES
+                all_words[start : start + SLOT_BYTES] = words
+                if last < 0:
+                    self.stocked.add(site_id)
+                if site_id in self._receipts and self._receipts[site_id].number == number:
+                    del self._receipts[site_id]
 
     def ages(self, tick: int) -> Ages:
         """The age of each farm's last report."""
@@ -210,7 +216,7 @@ class Epoch:
             carried_total(last.words, ranges.high_kw - ranges.low_kw, last.ciphers, each) for each in counted
         ]
         self._asked = Asked(
-            Entry.of(tick, last.numbers, ages, last.ciphers), taken_s, ages, last.flags.copy(), own
+            Entry.of(tick, last.numbers, ages, last.ciphers), taken_s, ages, last.flags(), own
         )
         self.send_entry()
         return True
@@ -218,7 +224,7 @@ class Epoch:
     @property
     def is_totalling(self) -> bool:
         """Whether a tick has been put to the keepers, and its sum is yet to come."""
-        return bool(self._asked and not self._parts(self._asked))
+        return bool(self._asked and not self.keepers.totals())
 
     def send_entry(self) -> None:
         """Send this tick's entry to the keepers that have not answered it."""
@@ -237,7 +243,9 @@ class Epoch:
             return None
         was_totalling = self.is_totalling
         self.keepers.add_answer(keeper, totals)
-        return self._reading(asked, parts) if was_totalling and (parts := self._parts(asked)) else None
+        if was_totalling and (agreed := self.keepers.totals()):
+            return self._reading(asked, [asked.own_totals, *agreed])
+        return None
 
     def end_tick(self, connected: Container[str], is_congested: bool) -> None:
         """Stop waiting for the keepers. One with no session is not blamed for a sketch that it owes.
@@ -250,11 +258,6 @@ class Epoch:
         )
         self.checks.end_tick()
         self._asked = None
-
-    def _parts(self, asked: Asked) -> list[Sequence[int]]:
-        """The replicas' totals and each group's, once all are in."""
-        totals = self.keepers.totals()
-        return [asked.own_totals, *totals] if totals else []
 
     def _reading(self, asked: Asked, parts: list[Sequence[int]]) -> SumReading | None:
         ranges, noise_kw = self.plan.ranges, self.plan.noise_kw

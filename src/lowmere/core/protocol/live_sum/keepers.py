@@ -20,6 +20,8 @@ class Keepers:
         self.seats = {seat.card.site_id: seat for group in terms.groups for seat in group}
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
         self._answers: dict[str, tuple[int, ...]] = {}  # in this tick
+        self._group_of = {keeper: number for number, group in enumerate(self._groups) for keeper in group}
+        self._agreed: dict[int, tuple[int, ...]] = {}  # in this tick: the totals of each group that has
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
         self._late: set[str] = set()  # Their answers for an earlier tick came in this one.
         self._unanswered = dict.fromkeys(self.seats, 0)  # ticks since each one's last answer, however late
@@ -28,7 +30,11 @@ class Keepers:
         """Take a keeper's first answer for the tick."""
         if keeper in self.seats:
             self._answers.setdefault(keeper, totals)
-            self._unanswered[keeper] = 0
+            self._unanswered[keeper], number = 0, self._group_of[keeper]
+            if total := agreed(
+                [self._answers[each] for each in self._groups[number] if each in self._answers]
+            ):
+                self._agreed[number] = total
 
     def add_late_answer(self, keeper: str) -> bool:
         """Note an answer for a tick that has ended. Returns whether most keepers have sent one in this."""
@@ -43,8 +49,7 @@ class Keepers:
 
     def totals(self) -> list[tuple[int, ...]]:
         """Each group's totals; none until every group has agreed."""
-        totals = [total for group in self._groups if (total := self._agreed(group))]
-        return totals if len(totals) == len(self._groups) else []
+        return list(self._agreed.values()) if len(self._agreed) == len(self._groups) else []
 
     def end_tick(self, was_asked: bool, is_behind: Callable[[str], bool], is_congested: bool) -> None:
         """Stop waiting for answers. `is_behind` says whether a keeper owes a sketch.
@@ -57,7 +62,7 @@ class Keepers:
         for number, group in enumerate(self._groups):
             sound = [keeper for keeper in group if not is_behind(keeper)]
             if was_asked:
-                total, sound = self._agreed(group), [keeper for keeper in sound if keeper in self._answers]
+                total, sound = self._agreed.get(number), [each for each in sound if each in self._answers]
                 if total is not None or len(sound) >= QUORUM:  # Of two that differ, either may be false.
                     sound = [keeper for keeper in sound if self._answers[keeper] == total]
             sound += [keeper for keeper in group if keeper in slow and keeper not in sound]
@@ -67,7 +72,7 @@ class Keepers:
                 self._misses[keeper] = MISS_DECAY * self._misses[keeper] + is_missed
                 if is_missed and self._failures[number] >= FAILED_TICKS:
                     self._misses[keeper] = 1 / (1 - MISS_DECAY)
-        self._answers, self._late = {}, set()
+        self._answers, self._agreed, self._late = {}, {}, set()
 
     def unreliable(self) -> list[str]:
         """The keepers that have often been silent or wrong."""
@@ -77,6 +82,3 @@ class Keepers:
         """Whether a group has stopped agreeing, or too few of its keepers are still there."""
         fewest = min(sum(is_there(self.seats[keeper]) for keeper in group) for group in self._groups)
         return max(self._failures) >= FAILED_TICKS or fewest < QUORUM
-
-    def _agreed(self, group: list[str]) -> tuple[int, ...] | None:
-        return agreed(self._answers[keeper] for keeper in group if keeper in self._answers)

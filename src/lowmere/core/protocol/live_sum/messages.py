@@ -154,6 +154,7 @@ def timer_name(fence: int) -> int:
     return fence % 2**16
 
 
+HeardReport = tuple[str, TickReport, float]  # between its site, and how long ago it reached a relay
 TickToFarm = TickTiming | EntryPiece
 TickFromFarm = TickReport | EntryAnswer
 LiveToFarm = DealPads | StockTags | StockQuery | PassedSeeds | TickToFarm

@@ -4,7 +4,7 @@ It holds nothing that a tick needs but one stored record: farms carry their shar
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from lowmere.core.protocol.live_sum.deal_window import DealWindow
@@ -12,6 +12,7 @@ from lowmere.core.protocol.live_sum.deals import Deals
 from lowmere.core.protocol.live_sum.epoch import Epoch
 from lowmere.core.protocol.live_sum.messages import (
     EntryAnswer,
+    HeardReport,
     LiveFromFarm,
     LiveToFarm,
     PadStock,
@@ -181,8 +182,8 @@ class OwnerLiveSum:
                 self.advance(now_s)
         return None
 
-    def received_reports(self, now_s: float, reports: Iterable[tuple[str, TickReport, float]]) -> None:
-        """As `received`, for many reports, each between its site and its age."""
+    def received_reports(self, now_s: float, reports: Sequence[HeardReport]) -> None:
+        """As `received`, for many reports."""
         if self._inheritance:
             for site_id, report, age_s in reports:
                 self._inheritance.add_report(site_id, report, now_s - age_s)
@@ -190,13 +191,14 @@ class OwnerLiveSum:
             return
         tick = self._clock.tick
         self._count_ticks(now_s)
-        mistimed = [
-            site_id
-            for site_id, report, age_s in reports
-            if not self._take_report(now_s, site_id, report, age_s)
-        ]
+        clock = self._clock
+        if now_s >= clock.next_s - EARLY_S and any(report.tick > clock.tick for _, report, _ in reports):
+            self._count_ticks(max(now_s, clock.next_s))
+        self._count_reports(now_s, reports)
         # On a full link every report is late, and is repeated. To answer each would keep the link full.
-        if mistimed := [each for each in dict.fromkeys(mistimed) if each not in self._retimed]:
+        if mistimed := [
+            each for each in dict.fromkeys(self._mistimed(now_s, reports)) if each not in self._retimed
+        ]:
             self._retimed.update(mistimed)
             self._send_timing(now_s, mistimed)
         if tick != self._clock.tick:
@@ -265,8 +267,7 @@ class OwnerLiveSum:
         if plan and self.deals.epochs:
             self._wait.begin(self._clock.began_s + FIRST_WAIT_S, set(plan.site_ids))
             self._unheard = set(plan.site_ids)
-        for site_id, (report, _) in inherited.reports.items():
-            self._count_report(now_s, site_id, report)
+        self._count_reports(now_s, [(site_id, last[0], 0.0) for site_id, last in inherited.reports.items()])
         self._send_timing(now_s, sorted(inherited.reports.keys() | inherited.greetings.keys()))
         return True
 
@@ -290,38 +291,37 @@ class OwnerLiveSum:
         if not self.deals.epochs:
             self._wait.end()
 
-    def _take_report(self, now_s: float, site_id: str, report: TickReport, age_s: float) -> bool:
-        """Count a report. False if its farm's timer may be wrong, or it reports for an ended epoch."""
-        clock, tick = self._clock, report.tick
-        if clock.tick < tick and now_s >= clock.next_s - EARLY_S:
-            self._count_ticks(max(now_s, clock.next_s))
-        is_current = self._count_report(now_s, site_id, report)
-        is_in_time = tick == clock.tick and -SLACK_S <= now_s - age_s - clock.began_s <= REPORT_WAIT_S
-        return is_in_time and is_current and tick % RETIME_TICKS > 0 and report.timed_by == self._timer_name
+    def _count_reports(self, now_s: float, reports: Sequence[HeardReport]) -> None:
+        """A report for a later tick is dropped, whatever its tag: a farm holds those of the whole epoch."""
+        tick = self._clock.tick
+        begun = [each for each in reports if each[1].tick <= tick]
+        self._presence.reported(begun)
+        self.deals.reported(now_s, begun)
+        if self._unheard:
+            self._unheard.difference_update(site_id for site_id, report, _ in begun if report.tick == tick)
+        came = []
+        for site_id, report, _ in begun if self.deals.epochs else ():
+            if report.tick == tick and (report.shares or not self._awaits_tags(site_id)):
+                came.append(site_id)
+                if report.timed_by != self._timer_name:
+                    self._untimed.add(site_id)
+        if came:
+            self._wait.came(now_s, came, self._can_sum_every_section)
 
-    def _count_report(self, now_s: float, site_id: str, report: TickReport) -> bool:
-        """Returns whether all its epochs are ours.
-
-        A report for a later tick is dropped, whatever its tag: a farm holds those of the whole epoch.
-        """
-        if report.tick > (tick := self._clock.tick):
-            return False
-        deals, is_current = self.deals, True
-        self._presence.reported(site_id, report.tick)
-        deals.reported(now_s, site_id)
-        for share in report.shares:
-            if epoch := deals.epoch(share.epoch):
-                epoch.add_report(site_id, report, share)
-            else:
-                is_current = False
-        if report.tick < tick:
-            return is_current
-        self._unheard.discard(site_id)
-        if deals.epochs and (report.shares or not self._awaits_tags(site_id)):
-            if report.timed_by != self._timer_name:
-                self._untimed.add(site_id)
-            self._wait.came(now_s, site_id, self._can_sum_every_section)
-        return is_current
+    def _mistimed(self, now_s: float, reports: Sequence[HeardReport]) -> list[str]:
+        """The farms whose timers may be wrong, or that report for an ended epoch."""
+        tick, running_s, mistimed = self._clock.tick, now_s - self._clock.began_s, []
+        if tick % RETIME_TICKS == 0:
+            return [site_id for site_id, _, _ in reports]
+        epochs = [epoch.terms.epoch for epoch in self.deals.epochs]
+        for site_id, report, age_s in reports:
+            is_in_time = report.tick == tick and -SLACK_S <= running_s - age_s <= REPORT_WAIT_S
+            if not is_in_time or report.timed_by != self._timer_name:
+                mistimed.append(site_id)
+            for share in report.shares:
+                if share.epoch not in epochs:
+                    mistimed.append(site_id)
+        return mistimed
 
     def _awaits_tags(self, site_id: str) -> bool:
         return any(epoch.awaits_tags(site_id, self._clock.tick) for epoch in self.deals.epochs)

@@ -1,7 +1,9 @@
 """Which farms are taking part in a feeder's live sum. Ticks go by reports; only deals need sessions."""
 
 import math
+from collections.abc import Iterable
 
+from lowmere.core.protocol.live_sum.messages import HeardReport
 from lowmere.core.secagg.live.shares import Seat
 from lowmere.core.secagg.live.values import CARRY_TICKS
 
@@ -71,22 +73,25 @@ class Presence:
             if self.relays.get(site_id) == relay:
                 self.expect(site_id)
 
-    def reported(self, site_id: str, tick: int) -> None:
-        """Note a report for this tick or an earlier one."""
-        if tick == self.tick:
-            self.expect(site_id)
-        else:
-            self._heard[site_id] = max(self._heard.get(site_id, tick), tick)
-            self._late.add(site_id)
-            if len(self._late) >= max(MANY_LATE * len(self._heard), 2):
-                self._patient_until_tick = self.tick + 1
-        last = self._reported.get(site_id, tick - 1)
-        if tick > last:
-            self._reported[site_id] = tick
-        if last < tick and last < self.tick - 1:
-            self._lagging.add(site_id)
-            if len(self._lagging) >= self._many:
-                self.note_congestion()
+    def reported(self, reports: Iterable[HeardReport]) -> None:
+        """Note reports for this tick or earlier ones."""
+        heard, reported, running = self._heard, self._reported, self.tick
+        for site_id, report, _ in reports:
+            if (tick := report.tick) == running:
+                heard[site_id] = tick
+                if self._departed:
+                    self._departed.discard(site_id)
+            else:
+                heard[site_id] = max(heard.get(site_id, tick), tick)
+                self._late.add(site_id)
+                if len(self._late) >= max(MANY_LATE * len(heard), 2):
+                    self._patient_until_tick = running + 1
+            if (last := reported.get(site_id, tick - 1)) < tick:
+                reported[site_id] = tick
+                if last < running - 1:
+                    self._lagging.add(site_id)
+                    if len(self._lagging) >= self._many:
+                        self.note_congestion()
 
     def note_congestion(self) -> None:
         """Note that many farms lag."""
@@ -105,7 +110,8 @@ class Presence:
 
     def answering(self) -> set[str]:
         """The farms that were heard in the last tick or this one. A session can outlast its line."""
-        return {site_id for site_id, tick in self._heard.items() if tick >= self.tick - 1}
+        since = self.tick - 1
+        return {site_id for site_id, tick in self._heard.items() if tick >= since}
 
     def has_restarted(self, seat: Seat) -> bool:
         """Whether a keeper has come back without its shares."""

@@ -62,21 +62,20 @@ class ReportWait:
         self.awaited, self._few = awaited, LAST_FEW * len(awaited)
         self._brief_until_s, self._were_slow, self._slow = math.inf, self._slow, set()
 
-    def came(self, now_s: float, site_id: str, can_sum_every_section: Callable[[], bool]) -> None:
-        """Stop waiting for this farm."""
+    def came(self, now_s: float, site_ids: list[str], can_sum_every_section: Callable[[], bool]) -> None:
+        """Stop waiting for these farms."""
         if self._brief_until_s < now_s <= self._until_s:
-            self._slow.add(site_id)
+            self._slow.update(site_ids)
         was_waiting = bool(self.awaited)
-        self.awaited.discard(site_id)
+        self.awaited.difference_update(site_ids)
         if not self._is_open:
             return
+        if was_waiting and max(len(self.awaited), 1) <= self._few:
+            self._brief_until_s = min(self._brief_until_s, now_s + BRIEF_S)
         if not self.awaited:  # Reports that nobody awaited come in bunches.
             self.due_s = min(self.due_s, now_s if was_waiting else now_s + BRIEF_S)
-        elif len(self.awaited) <= self._few:
-            self._brief_until_s = min(self._brief_until_s, now_s + BRIEF_S)
-            is_sooner = self._brief_until_s < self.due_s and self.awaited.isdisjoint(self._were_slow)
-            if is_sooner and can_sum_every_section():
-                self.due_s = self._brief_until_s
+        elif self._brief_until_s < self.due_s and self.awaited.isdisjoint(self._were_slow):
+            self.due_s = self._brief_until_s if can_sum_every_section() else self.due_s
 
     def go_on(self, now_s: float) -> None:
         """Wait for more reports, since there are too few for a sum."""

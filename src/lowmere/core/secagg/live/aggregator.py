@@ -4,7 +4,6 @@ No one keeper's word counts for anything: a stock or a total is believed on that
 """
 
 import itertools
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -124,9 +123,12 @@ def fits(terms: Terms, pads: SharedPads) -> bool:
     return (len(pads.masked), len(pads.seeds), len(pads.seals)) == sizes
 
 
-def agreed(answers: Iterable[tuple[int, ...]]) -> tuple[int, ...] | None:
+def agreed(answers: Sequence[tuple[int, ...]]) -> tuple[int, ...] | None:
     """The totals that at least QUORUM of a group's keepers gave, if there are any."""
-    return next((totals for totals, votes in Counter(answers).items() if votes >= QUORUM), None)
+    for totals in answers:
+        if answers.count(totals) >= QUORUM:
+            return totals
+    return None
 
 
 def opened(parts: Iterable[int]) -> int:
