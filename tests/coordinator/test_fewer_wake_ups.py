@@ -1,18 +1,19 @@
 """Work that is shared between farms or feeders: a relay's pauses, and a worker's reads of its fences."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import pytest
 
-from lowmere.core.protocol.codec import decode
+from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.relay.messages import Asking
 from lowmere.replica.link.batches import Link, Wire
 from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, PACE_S, Coalescer
 from lowmere.replica.link.messages import Admit, ForRelay, Forward, LinkMessage
 from lowmere.replica.owner.fence_reader import FenceReader
-from lowmere.replica.worker.tick_batcher import TickBatcher
-from lowmere.runtime.timers import sleep_to_multiple
+from lowmere.replica.worker.tick_batcher import MOST_HELD, TickBatcher
+from lowmere.runtime.timers import SharedTimer, sleep_to_multiple
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.layout import FeederKeys
 from tests.coordinator.pipes import settle
@@ -87,3 +88,71 @@ async def test_a_paced_link_sends_ticks_messages_together_and_holds_back_no_othe
     await asyncio.sleep(0.001)
     assert batches == [3, 2]
     running.cancel()
+
+
+class HoldingOwner:
+    """Notes which relays' datagrams it takes in each call."""
+
+    def __init__(self) -> None:
+        self.guard, self.calls, self._held = contextlib.nullcontext(), [], []
+        self.datagrams = SimpleNamespace(hold=lambda relay, arrivals: self._held.append(relay))
+
+    def take_datagrams(self) -> None:
+        self.calls.append("".join(self._held))
+        self._held.clear()
+
+
+@in_virtual_time
+async def test_a_paced_worker_takes_each_feeders_datagrams_in_one_call_and_then_sends_once():
+    north, south, sends = HoldingOwner(), HoldingOwner(), []
+    batcher = TickBatcher(lambda: sends.append((list(north.calls), list(south.calls))))
+    batcher.pace_s, running = PACE_S, asyncio.create_task(batcher.run())
+    await sleep_to_multiple(PACE_S)
+    for relay in "abc":
+        batcher.add(north, relay, [None])
+        batcher.add(south, relay, [None])
+        await asyncio.sleep(PACE_S / 4)
+    assert not north.calls
+    await asyncio.sleep(10 * PACE_S)
+    assert sends == [(["abc"], ["abc"])]
+    running.cancel()
+
+
+@pytest.mark.parametrize(("pace_s", "count"), [(0.0, 1), (PACE_S, MOST_HELD + 1)])
+async def test_a_small_worker_holds_no_datagram_and_nor_does_one_that_holds_too_many(pace_s, count):
+    owner, batcher = HoldingOwner(), TickBatcher(print)
+    batcher.pace_s = pace_s
+    batcher.add(owner, "a", [None] * count)
+    assert owner.calls == ["a"]
+
+
+@in_virtual_time
+async def test_a_shared_timer_goes_on_for_others_when_a_call_fails_and_leaves_no_task_behind():
+    timer, calls, tasks = SharedTimer(1.0), [], asyncio.all_tasks()
+    sound = asyncio.create_task(timer.repeat(lambda: calls.append(None)))
+    with pytest.raises(ZeroDivisionError):
+        await timer.repeat(lambda: 1 / 0)
+    await asyncio.sleep(2.5)
+    sound.cancel()
+    await settle()
+    assert len(calls) == 3 and asyncio.all_tasks() == tasks
+
+
+@pytest.mark.parametrize(("is_local", "beats"), [(False, 41), (True, 11)])
+@in_virtual_time
+async def test_a_link_within_a_replica_beats_less_often_and_a_sound_one_is_never_looked_at(is_local, beats):
+    sent, looks = [], []
+
+    async def send(data: bytes) -> None:
+        sent.append(data)
+
+    async def receive() -> bytes:
+        await asyncio.sleep(0.9)
+        return encode([])
+
+    link = Link(Wire(send, receive, lambda: looks.append(None)), beat_s=1.0)
+    await sleep_to_multiple(1.0)
+    link.is_local, running = is_local, asyncio.create_task(link.run(print))
+    await asyncio.sleep(40.5)
+    running.cancel()
+    assert len(sent) == beats and not looks

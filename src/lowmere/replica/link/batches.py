@@ -16,7 +16,7 @@ from lowmere.core.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from lowmere.replica.link.messages import ForRelay, LinkMessage, Write, is_urgent
 from lowmere.replica.ownership.patience import Patience, beats_behind_queue
 from lowmere.runtime.tcp_info import TcpInfo
-from lowmere.runtime.timers import sleep_to_multiple
+from lowmere.runtime.timers import until_multiple_s
 
 BATCH_BYTES = 64 * 2**10
 SLICE_MESSAGES, SLICE_S = 32, 0.002  # at most, of those that can wait, in one turn of the event loop
@@ -30,7 +30,9 @@ LEAST_BEAT_S = 0.25
 SILENT_BEATS = 5  # after which a link to another replica is given up
 # Within a replica, a process that dies closes its links. So silence there most likely means a busy machine.
 LOCAL_SILENT_BEATS = 30
+LOCAL_SPACING = 4  # beats from one sign of life to the next, which is then often enough
 _read_batch: Callable[[bytes], list[LinkMessage]] = reader(list[LinkMessage])
+_NO_MESSAGES = encode([])
 
 
 class Wire(NamedTuple):
@@ -94,7 +96,8 @@ class Link:
         self._wire = wire
         self._has_paced = False
         self._batch: list[LinkMessage] = []
-        self._batch_bytes = self._unsent_bytes = self._silent_beats = 0
+        self._batch_bytes = self._unsent_bytes = self._beats = self._silent_beats = 0
+        self._info: TcpInfo | None = None  # at the last beat, if the link was quiet
         self.patience = Patience()  # Give it that of the last link between the same two processes.
         self._sealed: deque[bytes] = deque()
         self._writes: dict[bytes, tuple[int, Write]] = {}  # in the batch, by frame, with their places
@@ -173,19 +176,21 @@ class Link:
                 hear(message)
 
         hearing = self._listen(hear_unless_ended, is_of_meter), self._backlog.run(hear_unless_ended)
-        bodies = *hearing, self._speak(), self._beat(), self._has_ended.wait()
+        bodies = *hearing, self._speak(), self._has_ended.wait()
         tasks = [asyncio.create_task(_until_broken(body)) for body in bodies]
+        self._next_beat = asyncio.get_running_loop().call_soon(self._beat)
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
             self.close()
+            self._next_beat.cancel()
             for task in tasks:
                 task.cancel()
         for task in done:
             task.result()
 
     def _seal(self) -> None:
-        self._sealed.append(data := encode(self._batch))
+        self._sealed.append(data := encode(self._batch) if self._batch else _NO_MESSAGES)
         self._batch, self._batch_bytes, self._writes, self._last_place = [], 0, {}, {}
         self._unsent_bytes += len(data)
         if self._unsent_bytes > MAX_UNSENT_BYTES:
@@ -200,6 +205,8 @@ class Link:
         while True:
             data = await self._wire.receive()
             self._note_heard()
+            if data == _NO_MESSAGES:
+                continue
             later = deque[LinkMessage]()
             for message in _read_batch(data):
                 if not (is_urgent(message) or is_of_meter(message)):
@@ -225,6 +232,11 @@ class Link:
                 if self._unsent_bytes <= CROWDED_BYTES:
                     self._has_room.set()
 
+    @property
+    def _is_quiet(self) -> bool:
+        """Whether a sign of life is overdue."""
+        return self._silent_beats > (LOCAL_SPACING if self.is_local else 0)
+
     def _note_heard(self) -> None:
         self.patience.heard(self._silent_beats - 1)
         self._silent_beats = 0
@@ -233,17 +245,21 @@ class Link:
         usual = self.patience.beats(self.beat_s, LOCAL_SILENT_BEATS if self.is_local else SILENT_BEATS)
         return max(usual, beats_behind_queue(info.queued_s, self.beat_s)) if info else usual
 
-    async def _beat(self) -> None:
+    def _beat(self) -> None:
         """It counts its own beats and not the time, so a pause of this process ends no link."""
-        info = self._wire.tcp_info()
-        while self._silent_beats < self._allowed_beats(info):
-            self._silent_beats += 1
+        before, self._info = self._info, self._wire.tcp_info() if self._is_quiet else None
+        if before and self._info and self._info.data_packets_in != before.data_packets_in:
+            self._note_heard()  # On a full link a long batch takes many beats.
+        if self._silent_beats >= SILENT_BEATS and self._silent_beats >= self._allowed_beats(self._info):
+            self.patience.heard(self._silent_beats)
+            self.close()
+            return
+        if self._batch or not (self.is_local and self._beats % LOCAL_SPACING):
             self._has_work.set()
-            await sleep_to_multiple(max(self.beat_s, LEAST_BEAT_S))
-            before, info = info, self._wire.tcp_info()
-            if before and info and info.data_packets_in != before.data_packets_in:
-                self._note_heard()  # On a full link a long batch takes many beats.
-        self.patience.heard(self._silent_beats)
+        self._silent_beats, self._beats = self._silent_beats + 1, self._beats + 1
+        self._next_beat = asyncio.get_running_loop().call_later(
+            until_multiple_s(max(self.beat_s, LEAST_BEAT_S)), self._beat
+        )
 
 
 async def _until_broken(body: Awaitable[object]) -> None:

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Callable, Iterable
-from typing import NoReturn
 
 from lowmere.core.protocol.codec import Malformed, encode, reader
 from lowmere.core.protocol.datagrams.messages import Arrival, FarmNames, Replies
@@ -22,7 +21,6 @@ from lowmere.core.protocol.signal_messages import Signal
 from lowmere.replica.link.batches import Link
 from lowmere.replica.owner.roster_sync import is_shut_out
 from lowmere.runtime.clock import Clock
-from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store.credentials import Register
 
 log = logging.getLogger(__name__)
@@ -55,13 +53,11 @@ class DatagramLink:
         self._held: list[tuple[str, float, list[Arrival]]] = []  # each with its relay, and when it came
         self._untimed: set[str] = set()  # farms whose last datagram was an empty knock
 
-    async def run(self) -> NoReturn:
-        """Look for silent farms, until cancelled."""
-        while True:
-            await sleep_to_multiple(LOOK_S)
-            self.follow_register()
-            self.routes.look(self._clock.uptime_s())
-            self._flush()
+    def look(self) -> None:
+        """Look for silent farms, and for a change of the register. Call it every LOOK_S."""
+        self.follow_register()
+        self.routes.look(self._clock.uptime_s())
+        self._flush()
 
     def link(self, relay: str, link: Link) -> None:
         """Serve farms through a relay. Call it only once the feeder is claimed there."""

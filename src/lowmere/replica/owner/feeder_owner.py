@@ -40,7 +40,7 @@ from lowmere.core.secagg.mask_keys import SignedMaskKey
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import Peer, ShareHolder
 from lowmere.replica.owner.clock_check import ClockCheck
-from lowmere.replica.owner.datagram_link import DatagramLink
+from lowmere.replica.owner.datagram_link import LOOK_S, DatagramLink
 from lowmere.replica.owner.editions import Editions
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.owner.guard import Guard
@@ -52,6 +52,7 @@ from lowmere.replica.owner.round_driver import FaultHook, RoundDriver
 from lowmere.replica.owner.signal_sender import Lease, SignalSender
 from lowmere.replica.ownership.clock_guard import ClockGuard, ClockReading, is_in_the_future
 from lowmere.runtime.clock import INTERVAL_S, Clock
+from lowmere.runtime.timers import SharedTimer
 from lowmere.store.catalogue import FeederConfig, read_feeder_config
 from lowmere.store.client import Client
 from lowmere.store.credentials import Meters, Register
@@ -96,12 +97,13 @@ class Owner:
         fences: FenceReader | None = None,
         deals: DealWindow | None = None,
         groups: TickGroups | None = None,
+        looks: SharedTimer | None = None,
         tell_meters: Callable[[Compare | None], None] = lambda compare: None,
         on_change: Callable[[], None] = lambda: None,
     ) -> None:
         """`compare_clocks` and `guard` are as for `ClockCheck`, and `tell_meters` as for `LiveSum`.
         `on_change` is called when the feeder has been loaded, and when it has ended."""
-        self._on_change = on_change
+        self._on_change, self._looks = on_change, looks or SharedTimer(LOOK_S)
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
@@ -181,7 +183,7 @@ class Owner:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._driver.run(machine, counting))
                 tasks.create_task(signals.run())
-                tasks.create_task(self.datagrams.run())
+                tasks.create_task(self._looks.repeat(self.datagrams.look))
                 tasks.create_task(self.roster_sync.free_shares())
                 if self.clock_check.guard:
                     tasks.create_task(self._watch_clock(machine))

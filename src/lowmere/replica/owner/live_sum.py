@@ -5,6 +5,7 @@ both: meters are asked for readings only while batteries are summed, and otherwi
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable, Mapping
@@ -68,7 +69,7 @@ class LiveSum:
         self._asked_s = -math.inf  # when it last looked for meters that have no sum to check
         self._connections = connections
         self.relays: dict[str, ShareHolder] = {}  # by name; the owner keeps it current
-        self._sleep: asyncio.Task[None] | None = None
+        self._sleep: asyncio.Timeout | None = None  # which ends it early
         self._wake_s, self._logged_epoch = math.inf, -1
 
     def resume(self, record: SumRecord, own: Credentials, gap: RecoveryMarker) -> None:
@@ -92,11 +93,13 @@ class LiveSum:
             self._ask_with_no_sum(now_s)
             asks_s = self._asked_s + TICK_S if self._live_loop.meters_branch else now_s + 6 * TICK_S
             self._wake_s = min(self._on_feeders_clock(self.machine.wake_s), asks_s)
-            self._sleep = asyncio.create_task(self._clock.sleep_until(self._wake_s))
             try:
-                await asyncio.wait([self._sleep])
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(None) as self._sleep:
+                        is_due = self._wake_s <= self._clock.now_s()  # Other tasks must still get a turn.
+                        await (asyncio.sleep(0) if is_due else self._clock.sleep_until(self._wake_s))
             finally:
-                self._sleep.cancel()
+                self._sleep = None
 
     async def keep_stored(self, feeder_log: FeederLog) -> NoReturn:
         """Store absences and new epochs, until cancelled. An epoch's first tick waits for its record."""
@@ -246,7 +249,8 @@ class LiveSum:
                 if connection := self._connections.get(site_id):
                     connection.write(framed)
         if self._sleep and self._on_feeders_clock(machine.wake_s) < self._wake_s - TIMER_SLACK_S:
-            self._sleep.cancel()
+            self._sleep.reschedule(0)
+            self._sleep = None
         if machine.has_unstored:
             self._is_unstored.set()
         if (epochs := machine.deals.epochs) and epochs[-1].terms.epoch != self._logged_epoch:

@@ -17,6 +17,7 @@ from lowmere.core.protocol.settings import Timings
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link import messages as wire
 from lowmere.replica.link.gateway import frame
+from lowmere.replica.owner.datagram_link import LOOK_S
 from lowmere.replica.owner.feeder_owner import Owner, each_guarded, read_clocks
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.owner.roster_sync import key_refusal, refusal
@@ -52,6 +53,7 @@ from lowmere.replica.worker.relayed_session import RelayedSession
 from lowmere.replica.worker.resignations import Resignations
 from lowmere.replica.worker.witness_check import WitnessCheck
 from lowmere.runtime.clock import Clock
+from lowmere.runtime.timers import SharedTimer
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, exchange_replica_list, found
 from lowmere.store.client import Client, Item, StoreUnavailable, under
@@ -90,7 +92,7 @@ class Worker:
         self._heartbeats = HeartbeatSender(self._client, self._id)
         self._fences = FenceReader(self._client)
         self._notices, self._is_stopping = Notices(self._take_changes), False
-        self._deals, self._tick_groups = DealWindow(), TickGroups()
+        self._deals, self._tick_groups, self._looks = DealWindow(), TickGroups(), SharedTimer(LOOK_S)
         self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
@@ -280,6 +282,7 @@ class Worker:
             fences=self._fences,
             deals=self._deals,
             groups=self._tick_groups,
+            looks=self._looks,
             tell_meters=partial(self._meters.tell, feeder_id),
             on_change=self._claim,
         )

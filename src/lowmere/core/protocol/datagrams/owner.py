@@ -181,8 +181,9 @@ class FarmRoutes:
 
         An overdue farm is first answered again, which makes it repeat a report that was lost.
         """
-        self.silent.update(self._overdue)
-        self._overdue = {}
+        if self._overdue:
+            self.silent.update(self._overdue)
+            self._overdue = {}
         if now_s <= self._all_heard_s + OVERDUE_S:
             return
         since_s, self._all_heard_s = now_s - OVERDUE_S, math.inf

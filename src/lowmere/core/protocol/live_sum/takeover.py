@@ -30,14 +30,15 @@ class AskedTicks:
         self.last = stored  # that any owner is known to have asked about
         self.to_store = self.stored = stored  # for the next owner; and what the store has taken of that
         self._majority = majority
-        self._relays: dict[str, None] = {}
+        self._relays: dict[str, str] = {}  # that are linked, each with its replica
+        self._speakers: set[str] = set()  # those that have answered. A replica has only one that does.
         self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
         self._wanted, self._reserved = 0, set[str]()  # a tick, and the replicas that have reserved it for us
         self._outbox: list[tuple[str, ToRelay]] = []
 
     def relay_linked(self, relay: str) -> None:
         """Ask a relay what it has seen. Its name is its replica's, a slash, and anything."""
-        self._relays[relay] = None
+        self._relays[relay] = relay.partition("/")[0]
         self._outbox.append((relay, Resume()))
         if self._wanted > self.last:
             self._outbox.append((relay, Asking(self._wanted)))
@@ -45,10 +46,12 @@ class AskedTicks:
     def relay_lost(self, relay: str) -> None:
         """Tell a relay no more."""
         self._relays.pop(relay, None)
+        self._speakers.discard(relay)
 
     def answered(self, relay: str, answer: TickFromRelay) -> None:
         """Take a relay's answer. One that has seen no tick may have just restarted, and so knows nothing."""
         self._reached.add(replica := relay.partition("/")[0])
+        self._speakers.add(relay)
         if isinstance(answer, Reserved):
             self._reserved.update([replica] * (answer.tick == self._wanted))
         elif answer.tick:
@@ -64,7 +67,7 @@ class AskedTicks:
     @property
     def may_become_known(self) -> bool:
         """Whether enough of the linked relays have yet to answer for that."""
-        unanswered = {relay.partition("/")[0] for relay in self._relays} - self._reached
+        unanswered = set(self._relays.values()) - self._reached
         return len(self._answered | unanswered) >= self._majority
 
     def assume_all_of(self, record: SumRecord) -> None:
@@ -72,14 +75,19 @@ class AskedTicks:
         self.last = max(self.last, *(each.terms.first_tick + EPOCH_TICKS - 1 for each in record.epochs))
 
     def reserve(self, tick: int) -> bool:
-        """Ask every relay for this tick, once. Returns whether a majority of the replicas have given it.
+        """Ask the relays for this tick, once. Returns whether a majority of the replicas have given it.
 
         An owner that has never reached so many, as behind a firewall, has inherited no epoch. So only its
         successors could ask about its ticks, and it reserves them in the store.
         """
         if tick != self._wanted:
             self._wanted, self._reserved = tick, set()
-            self._outbox += [(relay, Asking(tick)) for relay in self._relays]
+            spoken_for, asking = {self._relays.get(relay) for relay in self._speakers}, Asking(tick)
+            self._outbox += [
+                (relay, asking)
+                for relay, replica in self._relays.items()
+                if relay in self._speakers or replica not in spoken_for
+            ]
         if len(self._reached) >= self._majority:
             return len(self._reserved) >= self._majority
         self.to_store = max(self.to_store, tick)
