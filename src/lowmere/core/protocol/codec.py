@@ -96,6 +96,8 @@ def reader(kind: Any) -> Callable[[bytes], Any]:
             value = unpack(body)
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise Malformed(str(error)[:200]) from None
+        if latest == 1:  # It is the format of every member, then.
+            return value
         if format > (known := _format_of(value)):  # of this member of a union
             raise NewerFormat(format, known)
         if format < known and isinstance(value, Message):
