@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import permutations
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from lowmere.core.protocol.live_sum.messages import (
     TickTiming,
 )
 from lowmere.core.protocol.live_sum.takeover import AskedTicks
+from lowmere.core.protocol.relay.messages import Resume
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES
@@ -398,32 +400,82 @@ def test_replicas_see_nothing_in_reports_that_stocks_had_not_shown_them_but_a_va
     assert not any(masked[:SLOT_BYTES] in stored for masked in stocks.values())
 
 
-@still_open("a relay keeps its reservations in memory")
-def test_a_relay_that_restarts_between_two_owners_questions_reserves_the_tick_for_only_one():
-    relays = {name: AskedTick() for name in RELAYS}
+class Reservations:
+    """Three relays, and a store that takes only the last owner's writes."""
 
-    def exchange(owner: AskedTicks) -> None:
-        for relay, question in owner.outbox():
-            owner.answered(relay, relays[relay].from_owner(question))
+    def __init__(self) -> None:
+        self.relays, self.owners, self.writes = {name: AskedTick() for name in RELAYS}, [], 0
 
-    def linked_to(names: str) -> AskedTicks:
-        owner = AskedTicks(majority=2, stored=0)
-        for name in names:
-            owner.relay_linked(name)
-        exchange(owner)
+    def take_over(self, names: str) -> AskedTicks:
+        self.owners.append(owner := AskedTicks(majority=2, stored=0, fence=len(self.owners) + 1))
+        self.link(owner, names)
         return owner
 
-    def reserves(owner: AskedTicks, tick: int) -> bool:
-        owner.reserve(tick)
-        exchange(owner)
-        return owner.reserve(tick)
+    def link(self, owner: AskedTicks, names: str) -> None:
+        for name in names:
+            owner.relay_linked(name)
+        self._exchange(owner)
 
-    old = linked_to("abc")
-    reserves(old, 7)
-    old.relay_lost("c")
-    new, is_olds = linked_to("bc"), reserves(old, 8)
-    relays["b"] = AskedTick()
-    assert not (is_olds and new.is_known and reserves(new, 8))
+    def restart(self, name: str) -> None:
+        self.relays[name] = AskedTick()
+        for owner in self.owners:
+            owner.relay_lost(name)
+
+    def reserves(self, owner: AskedTicks, tick: int) -> bool:
+        owner.reserve(tick)
+        self._exchange(owner)
+        if owner is self.owners[-1] and owner.is_in_doubt:
+            owner.settled, self.writes = owner.events, self.writes + 1
+        if is_reserved := tick > owner.last and owner.reserve(tick):
+            owner.last = tick
+        return is_reserved
+
+    def _exchange(self, owner: AskedTicks) -> None:
+        for relay, question in owner.outbox():
+            owner.answered(relay, self.relays[relay].from_owner(question))
+
+
+@pytest.mark.parametrize("was_summed", [True, False], ids=["", "the last tick had too few reports"])
+@pytest.mark.parametrize("restarted", RELAYS)
+def test_a_relay_that_restarts_between_two_owners_questions_reserves_the_tick_for_only_one(
+    restarted, was_summed
+):
+    """In every order of the takeover, each owner's question, the restart, and the links to the new relay."""
+    winners = set()
+    for steps in permutations(["takeover", "old asks", "new asks", "restart", "old links", "new links"]):
+        if steps.index("takeover") > min(steps.index("new asks"), steps.index("new links")):
+            continue
+        scene, won = Reservations(), set()
+        owners = {"old": scene.take_over("abc")}
+        assert all(scene.reserves(owners["old"], tick) for tick in (6, 7))
+        owners["old"].last -= not was_summed
+        owners["old"].relay_lost("c")
+        for step in steps:
+            match step.split():
+                case ["takeover"]:
+                    owners["new"] = scene.take_over("bc")
+                case ["restart"]:
+                    scene.restart(restarted)
+                case [name, "links"]:
+                    scene.link(owners[name], restarted)
+                case [name, "asks"] if name == "old" or owners[name].is_known:
+                    won |= {name} if scene.reserves(owners[name], 8) else set()
+        assert len(won) < 2, steps
+        winners |= won
+    assert winners == {"old", "new"}
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["a relay restarts", "a restore lowers the fence"])
+def test_an_owner_settles_its_doubt_of_a_relay_with_one_write(is_restored):
+    scene = Reservations()
+    owner = scene.take_over("abc")
+    assert all(scene.reserves(owner, tick) for tick in (1, 2, 3)) and scene.writes == 1
+    if is_restored:
+        scene.relays["b"].from_owner(Resume(fence=1000))
+    else:
+        scene.restart("b")
+        scene.link(owner, "b")
+    assert all(scene.reserves(owner, tick) for tick in (4, 5, 6)) and scene.writes == 2
 
 
 @pytest.mark.parametrize(

@@ -10,4 +10,4 @@ Date: 2027-01-10. Area: live sum. Test: `tests/secagg/test_live_takeover.py`.
 
 **Cost.** A takeover needs a deal if most relays have just restarted, or if a firewall keeps workers from other replicas' relays. On a large feeder that lapses grants.
 
-**What is left.** Relays keep their reservations in memory. One that restarts after it has answered a new owner, while the old owner still has its 3 s lease, could reserve one tick for both.
+**What was left,** and [has been fixed since](a-restarted-relay-reserved-a-tick-twice.md). Relays keep their reservations in memory. One that restarts after it has answered a new owner, while the old owner still has its 3 s lease, could reserve one tick for both.

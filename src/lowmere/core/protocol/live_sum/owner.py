@@ -64,9 +64,9 @@ class OwnerLiveSum:
         self._presence.begin_tick(start.first_tick)
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._send)
-        self._asked = AskedTicks(start.majority, start.record.reserved)
+        self._asked = AskedTicks(start.majority, start.record.reserved, start.fence)
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
-        self._repeat_due_s = math.inf
+        self._repeat_due_s, self._events_in_record = math.inf, 0
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
         self._retimed: set[str] = set()  # farms that have been sent a timing for a report, in this tick
         self._unheard: set[str] = set()  # since the takeover, until the next tick begins
@@ -93,9 +93,9 @@ class OwnerLiveSum:
     @property
     def has_unstored(self) -> bool:
         """Whether an epoch or a tick is waiting for `record` to be stored."""
-        return self._asked.stored < self._asked.to_store or not all(
-            epoch.is_stored for epoch in self.deals.epochs
-        )
+        asked, epochs = self._asked, self.deals.epochs
+        is_in_doubt = bool(epochs) and asked.is_in_doubt
+        return is_in_doubt or asked.stored < asked.to_store or not all(epoch.is_stored for epoch in epochs)
 
     @property
     def is_reserving(self) -> bool:
@@ -103,7 +103,8 @@ class OwnerLiveSum:
         return self._wait.is_held and self.may_ask()
 
     def record(self) -> SumRecord:
-        """What the next owner needs."""
+        """What the next owner needs. Give it to `stored` before asking for another."""
+        self._events_in_record = self._asked.events
         epochs = tuple(EpochRecord.of(each.terms, each.tagger.key, each.plan) for each in self.deals.epochs)
         context = context_of(self._cluster, self.deals.plan) if self.deals.plan else b""
         return SumRecord(context, epochs, self._asked.to_store)
@@ -112,7 +113,7 @@ class OwnerLiveSum:
         """The store has taken this record, under our fence."""
         for epoch in self.deals.epochs:
             epoch.is_stored |= any(each.terms == epoch.terms for each in record.epochs)
-        self._asked.stored = record.reserved
+        self._asked.stored, self._asked.settled = record.reserved, self._events_in_record
         self._wait.look_again(now_s)
         self.advance(now_s)
 

@@ -23,13 +23,20 @@ class AskedTicks:
     Every tick is first reserved, by a majority of the replicas' relays or in the store. So a new owner that
     has read the store, and heard from a majority that remember, knows of them all. Only then does it go on
     with the last owner's epochs. Otherwise it deals its own, and numbers its ticks after all of theirs.
+
+    A relay that has restarted, or has heard from a later owner, may give us a tick that our successor never
+    learns of. So its replica is in doubt, and counts only once a later write shows that we still own.
     """
 
-    def __init__(self, majority: int, stored: int) -> None:
+    def __init__(self, majority: int, stored: int, fence: int) -> None:
         """`majority` is of the replicas. `stored` is the last tick that an owner reserved in the store."""
         self.last = stored  # that any owner is known to have asked about
         self.to_store = self.stored = stored  # for the next owner; and what the store has taken of that
-        self._majority = majority
+        # Links and doubts are numbered as events. `settled` is the last before a write that has worked.
+        self.events = self.settled = 0
+        self._linked: dict[str, int] = {}  # by relay
+        self._doubted: dict[str, int] = {}  # by replica
+        self._majority, self._fence = majority, fence
         self._relays: dict[str, str] = {}  # that are linked, each with its replica
         self._speakers: set[str] = set()  # those that have answered. A replica has only one that does.
         self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
@@ -39,18 +46,24 @@ class AskedTicks:
     def relay_linked(self, relay: str) -> None:
         """Ask a relay what it has seen. Its name is its replica's, a slash, and anything."""
         self._relays[relay] = relay.partition("/")[0]
-        self._outbox.append((relay, Resume()))
+        self._linked[relay] = self.events = self.events + 1
+        self._outbox.append((relay, Resume(self._fence)))
         if self._wanted > self.last:
-            self._outbox.append((relay, Asking(self._wanted)))
+            self._outbox.append((relay, Asking(self._wanted, self._fence)))
 
     def relay_lost(self, relay: str) -> None:
         """Tell a relay no more."""
         self._relays.pop(relay, None)
+        self._linked.pop(relay, None)
         self._speakers.discard(relay)
 
     def answered(self, relay: str, answer: TickFromRelay) -> None:
         """Take a relay's answer. One that has seen no tick may have just restarted, and so knows nothing."""
         self._reached.add(replica := relay.partition("/")[0])
+        if isinstance(answer, Reserved) and answer.has_later_owner:
+            self._doubted[replica] = self.events = self.events + 1
+        elif not answer.tick or (self._wanted and relay not in self._speakers):
+            self._doubted[replica] = max(self._doubted.get(replica, 0), self._linked.get(relay, self.events))
         self._speakers.add(relay)
         if isinstance(answer, Reserved):
             self._reserved.update([replica] * (answer.tick == self._wanted))
@@ -58,6 +71,11 @@ class AskedTicks:
             self._answered.add(replica)
             if answer.tick != self._wanted:  # which we may have told it of ourselves
                 self.last = max(self.last, answer.tick)
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether any replica awaits a write."""
+        return max(self._doubted.values(), default=0) > self.settled
 
     @property
     def is_known(self) -> bool:
@@ -82,14 +100,16 @@ class AskedTicks:
         """
         if tick != self._wanted:
             self._wanted, self._reserved = tick, set()
-            spoken_for, asking = {self._relays.get(relay) for relay in self._speakers}, Asking(tick)
+            spoken_for, asking = set(map(self._relays.get, self._speakers)), Asking(tick, self._fence)
             self._outbox += [
                 (relay, asking)
                 for relay, replica in self._relays.items()
                 if relay in self._speakers or replica not in spoken_for
             ]
         if len(self._reached) >= self._majority:
-            return len(self._reserved) >= self._majority
+            return (
+                sum(self._doubted.get(each, 0) <= self.settled for each in self._reserved) >= self._majority
+            )
         self.to_store = max(self.to_store, tick)
         return self.stored >= tick
 

@@ -55,6 +55,8 @@ class PartialSum(Message, frozen=True):
 class Resume(Message, frozen=True):
     """A new owner's question: which tick of the live sum was last put to the keepers?"""
 
+    fence: int = 0  # An owner of 0.7.0 sends none.
+
 
 class LastAsked(Message, frozen=True):
     """A relay's answer to `Resume`. By then it passes on nothing from an earlier owner."""
@@ -66,12 +68,14 @@ class Asking(Message, frozen=True):
     """Goes to every relay before a tick's entry goes to the keepers."""
 
     tick: Tick
+    fence: int = 0  # as in `Resume`
 
 
 class Reserved(Message, frozen=True):
     """A relay's answer to the first `Asking` about a tick. It gives no other owner one."""
 
     tick: Tick
+    has_later_owner: bool = False  # It has heard from one with a higher fence.
 
 
 RoundToRelay = HoldShares | AddShares

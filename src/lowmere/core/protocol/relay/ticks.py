@@ -13,11 +13,13 @@ class AskedTick:
     """The last tick that any owner put to the keepers."""
 
     def __init__(self) -> None:
-        self._tick = 0
+        self._tick = self._fence = 0
 
     def from_owner(self, message: TickToRelay) -> TickFromRelay:
         """Answer an owner's message."""
         if isinstance(message, Asking) and message.tick > self._tick:
-            self._tick = message.tick
-            return Reserved(self._tick)
+            has_later_owner = message.fence < self._fence
+            self._tick, self._fence = message.tick, message.fence  # A restore can lower the fence.
+            return Reserved(self._tick, has_later_owner)
+        self._fence = max(self._fence, message.fence)
         return LastAsked(self._tick)
