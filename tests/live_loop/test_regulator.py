@@ -2,9 +2,12 @@
 
 import pytest
 
+from lowmere.core.grid.site import Battery, Feeder, Site
+from lowmere.core.live.feeder_loop import FeederLoop
+from lowmere.core.live.interface import CapsInForce
 from lowmere.core.live.regulator import Measurement, Regulator
-from tests.live_loop.feeder_model import FeederModel
-from tests.open_bugs import still_open
+from lowmere.core.protocol.settings import outlook_at
+from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, decided
 
 
 def test_catching_up_on_a_quiet_start_leaves_the_margin_for_the_meters_error():
@@ -36,7 +39,6 @@ def test_after_a_sudden_load_the_draw_settles_clear_of_the_cap_at_any_minute_of_
     assert feeder.run(90)[30:].max() < 0.997
 
 
-@still_open("the increment is all the spare room, so every farm can read the draw from it")
 @pytest.mark.parametrize("draw_kw", [0.0, 300.0, 610.0, 720.0])
 def test_far_under_the_cap_the_increment_does_not_follow_the_draw(draw_kw):
     def increment_kw(kw):
@@ -46,3 +48,22 @@ def test_far_under_the_cap_the_increment_does_not_follow_the_draw(draw_kw):
 
     assert increment_kw(draw_kw) == increment_kw(draw_kw + 60)
     assert (990 - draw_kw) / 2 < increment_kw(draw_kw) < 990 - draw_kw
+
+
+@pytest.mark.parametrize("export_cap_kw", [None, 0.0, 30.0, 1000.0])
+def test_far_under_the_cap_no_figure_of_the_signal_shows_that_a_machine_starts(export_cap_kw):
+    sites = tuple(Site(f"{n:02}", 80.0, Battery(400, 200, 0.95, 0), 300.0, 300.0) for n in range(12))
+    feeder = Feeder("f", 1000.0, sites, metered=True, export_cap_kw=export_cap_kw)
+
+    def signals(machine_kw):
+        loop, start_s = FeederLoop(), FIRST * 900.0
+        loop.enrol(BOTH)
+        loop.follow(CapsInForce(feeder, outlook_at(FIRST, 1000.0, (), ())))
+        for second in range(0, 300, 10):
+            for name in BOTH:
+                kw = 340 + machine_kw * (second // 50 % 2) + second % 30 / 100
+                loop.read(start_s + second, name, start_s + second, kw)
+            yield decided(loop, start_s + second)
+
+    assert list(signals(60.0)) == list(signals(0.0))
+    assert any(each.increment for each in signals(0.0))

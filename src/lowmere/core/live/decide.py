@@ -185,7 +185,9 @@ def _regulate_export(
     # Steps in load go by the feeder's size, however small its export cap. So must the margin for them.
     larger_kw, interval = exporters.rating_kw - cap_kw, int(tick.now_s // INTERVAL_S)
     aimed = seen._replace(draw_kw=seen.draw_kw + larger_kw - aim_kw(larger_kw, 0.0, tick.response_s))
-    cut, increment, shed = own.regulator.decide(tick.now_s, aimed, cap_kw, GROSS * cap_kw, tick.response_s)
+    cut, increment, shed = own.regulator.decide(
+        tick.now_s, aimed, cap_kw, GROSS * cap_kw, tick.response_s, rating_kw=exporters.rating_kw
+    )
     is_over = seen.draw_kw - NOISE_SIGMAS * seen.noise_kw > cap_kw
     if (so_far := own.log.means.intervals.get(interval)) and so_far.covered_s > PERIOD_S:
         noise_kw = seen.noise_kw / math.sqrt(so_far.covered_s / PERIOD_S)

@@ -132,6 +132,11 @@ class GainCheck(Struct, dict=True, omit_defaults=True):
         """Whether a cut has been sent and has yet to show, so that no increment may undo it."""
         return bool(self._test and self._test.cut)
 
+    @property
+    def has_cut(self) -> bool:
+        """Whether a test is under way that has cut any charging."""
+        return bool(self._test and (self._test.cut or self._test.cuts or len(self._test.pairs) > 1))
+
     def corrected_kw(self, meter_kw: float, connection_kw: float) -> float:
         """The most draw that a reading stands for. `connection_kw` is the largest of any farm."""
         found, test = self.finding, self._test

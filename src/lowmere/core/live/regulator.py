@@ -12,6 +12,7 @@ The cap applies to a quarter-hour's mean. With `d` the batteries' response time,
 Batteries may be unable to cover the load during a cut. So before a known one in the same interval, the draw
 is held where the mean would fit if it stayed there, or fell only to the load where that is known.
 
+Every farm hears the signal, so room of over a tenth of the cap is told only in coarse steps.
 The lift uses what an interval has left. It spends the margins of the mean, never that for a meter's error.
 Beyond their first step, `k` and `m` apply only to the part of an excess that outlasted an answer.
 
@@ -36,6 +37,7 @@ MARGIN = 0.007  # of the cap: for a meter's error, and a step in load at the ver
 MARGIN_PER_S = 0.00015  # and for each second that batteries take to answer such a step
 LEAST_LEFT_S = 55.0  # plus the response time, or noise would be chased ever harder as the interval ends
 LEAST_SOLD = 0.05  # of the cap: batteries also charge by their fallback allowances, when nothing is sold
+TOLD_ROOMS = 0.1, 0.2, 0.3, 0.5, 0.8  # of the cap: more room than the first is rounded down to one of these
 _MOST_ESCALATIONS = 10
 
 
@@ -54,6 +56,7 @@ class Measurement(NamedTuple):
     freed_kw: float = 0.0  # of the guard, since a meter vouched for the sum
     lifted_kw: float = 0.0  # the part of `unsure_kw` that is put down to large farms' floors
     load_kw: float = math.inf  # the most of `draw_kw` that would be left if all charging stopped
+    is_probed: bool = False  # A test of the meters has cut charging, which must return in one step.
 
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
@@ -128,10 +131,12 @@ class Regulator(Struct, omit_defaults=True):
         sold_kw: float,
         response_s: float,
         steps: Sequence[tuple[float, float]] = (),
+        rating_kw: float = 0.0,
     ) -> tuple[float, float, float]:
         """The cut, the increment and the discharge, as in a `Decision`.
 
-        `steps` are the seconds and the cap of each step that is left of this interval.
+        `steps` are the seconds and the cap of each step that is left of this interval. Room is rounded by
+        the cap, or by the feeder's `rating_kw` if that is more.
         """
         excess_kw, sure_kw = self._excesses_kw(now_s, seen, cap_kw, response_s)
         lasting_kw = self._lasting_kw(seen, cap_kw, response_s, steps)
@@ -156,8 +161,12 @@ class Regulator(Struct, omit_defaults=True):
         cut_kw = (1 + is_clear) * self.cuts.answer_kw(now_s, excess_kw, is_clear, shown_s, 4.0)
         cut = _within(cut_kw / charging_kw, 0.0, 1.0)
         self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
-        increment = _within((-excess_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0)
-        return cut, increment, _within(discharge, -1.0, 0.0)
+        room_kw, spare_kw, scale_kw = -excess_kw, max(-sure_kw, 0.0), max(cap_kw, rating_kw)
+        # Room for every battery at once tells nothing, since the signal's figures end at 1.
+        if not seen.is_probed and room_kw - seen.unseen_kw < battery_kw:
+            room_kw = _coarse_kw(room_kw, scale_kw)
+        spare_kw = _coarse_kw(spare_kw, scale_kw) if spare_kw < battery_kw else battery_kw
+        return cut, _within((room_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0), -spare_kw / battery_kw
 
     def _lasting_kw(
         self, seen: Measurement, cap_kw: float, response_s: float, steps: Sequence[tuple[float, float]]
@@ -204,6 +213,13 @@ class Regulator(Struct, omit_defaults=True):
             self.over_kw + max((self.ahead + seen.unmeasured_kw_s) / left_s, -lift_kw),
             self.surely_over_kw + max(self.surely_ahead / left_s, 0.0),
         )
+
+
+def _coarse_kw(room_kw: float, scale_kw: float) -> float:
+    """The room that a signal tells of. Far under the cap it is rounded down, or it would give the draw."""
+    if room_kw > scale_kw > 0:  # The flow is the other way.
+        return room_kw // scale_kw * scale_kw
+    return max((part * scale_kw for part in TOLD_ROOMS if 0 < part * scale_kw <= room_kw), default=room_kw)
 
 
 def _within(value: float, least: float, most: float) -> float:
