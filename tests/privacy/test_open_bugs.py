@@ -1,24 +1,10 @@
-"""Totals that still show one farm, or count it beyond its connection."""
+"""A total that still counts one farm beyond its connection."""
 
-import numpy as np
 from msgspec.structs import replace
 
-from lowmere.core.grid.site import Battery
 from lowmere.core.limits.inequality import Terms
-from lowmere.core.secagg.keepers import MIN_SUM
-from tests.limits.coop import Coop, changed, steady_kw
-from tests.meter import test_never_both
+from tests.limits.coop import Coop, steady_kw
 from tests.open_bugs import still_open
-
-
-@still_open("the sum of charging, by which two meters are checked, is then one battery's power")
-def test_two_meters_have_no_live_sum_of_fewer_than_eight_batteries(monkeypatch):
-    one_battery = changed(range(1, 12), test_never_both.FEEDER, battery=Battery(0.0, 0.0, 0.95, 0.0))
-    monkeypatch.setattr(test_never_both, "FEEDER", one_battery)
-    rig = test_never_both.Rig()
-    rig.set(("joined", "joined"), True)
-    plan = rig.live_sum.machine.plan
-    assert not plan or np.count_nonzero(plan.ranges.high_kw) >= MIN_SUM
 
 
 @still_open("its readings and the demand that they may not show are each cut to its connection, and added")

@@ -14,4 +14,6 @@ If the first checked farm's tariff had no prices, no saving was kept, and the ot
 
 **Cost.** Such a feeder shows no saving. Its room is shared by battery size, and not by value. A study of nine metered farms with seven batteries, for 120 rounds, saved 763 before and 762 after, with no breach. Larger or tighter feeders in that state were not measured.
 
-**Still open.** With two meters the live sum is of charging, and so of those few batteries (`tests/privacy/test_open_bugs.py`). Dropping it would end the check of the meters' gain, which guards the cap. Farms that say that they are live and then miss the check leave the replicas a total of fewer, though nobody is shown it. A farm of 0.7.0 counts as live, and sends its own bids.
+**The live sum.** With two meters it is of charging, and so was of those few batteries. A site with no battery, or in shadow mode, now sends no value to it. The keepers' own rule of eight reports does the rest, whatever the owner asks (`tests/privacy/test_sum_of_charging.py`). Under eight steered batteries, two meters that read low or late together are then not found, as on a feeder of under eight farms. That is limit L3, and P5 wins.
+
+**Still open.** Farms that say that they are live and then miss the check leave the replicas a total of fewer, though nobody is shown it. A farm of 0.7.0 counts as live, and sends its own bids.

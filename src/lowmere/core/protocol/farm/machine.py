@@ -62,6 +62,7 @@ class FarmMachine:
             identity.card, self.trust.keyring, identity.least_noise_kw, self.battery.live_kw
         )
         self.live.is_doubted = lambda: Condition.LOAD_MAY_BE_HIDDEN in self.battery.health
+        self.live.is_shadow = lambda: bool(self.battery.control_state["is_shadow"])
         self.live.counted_peak_kw = self.round.counted_peak_kw
         self._note_if_outgrown()
 

@@ -46,6 +46,7 @@ class Reporter:
         """`read_kw` gives the farm's draw and its battery's power at an uptime, or None if not sound."""
         self.card, self.keyring, self._least_noise_kw, self.read_kw = card, keyring, least_noise_kw, read_kw
         self.is_doubted: Callable[[], bool] = bool  # whether its meter may be hiding load
+        self.is_shadow: Callable[[], bool] = bool  # whether its battery gets no commands
         self.counted_peak_kw: Callable[[], float] = float  # the declared peak that the owner reserves by
         self.entropy: Entropy = os.urandom
         # Only a simulation sets these, so that its seed decides the sum's rounding and noise.
@@ -73,7 +74,7 @@ class Reporter:
 
     def mask(self, uptime_s: float, tick: int, stocks: Iterable[Pads]) -> Masked:
         """Spend this tick's pad of each stock that still has it. The last stock decides the marks."""
-        stocks = [pads for pads in stocks if pads.can_report(tick)]
+        stocks = [pads for pads in stocks if pads.can_report(tick) and self._contributes(pads)]
         spent_until_s = max(self._spent_until_s, uptime_s) + VALUE_EVERY_S
         is_earned = spent_until_s <= uptime_s + MOST_SAVED_VALUES * VALUE_EVERY_S
         if not (stocks and is_earned and (sample := self.read_kw(uptime_s))):
@@ -91,6 +92,10 @@ class Reporter:
         if newest and beyond:
             is_doubted = bool(is_load_doubted(*newest, is_doubted, self.counted_peak_kw()))
         return Masked(ciphers, beyond, bool(is_doubted))
+
+    def _contributes(self, pads: Pads) -> bool:
+        """Only steered batteries join a sum of charging. A known 0 would count as one of its MIN_SUM (P5)."""
+        return pads.terms.quantity == Quantity.DRAW or (pads.range.high_kw > 0 and not self.is_shadow())
 
     def _beyond(self, uptime_s: float, draw_kw: float, battery_kw: float, import_kw: float) -> int:
         if not is_load_beyond(draw_kw, battery_kw, import_kw):

@@ -245,6 +245,8 @@ class PlainSum:
         dither = self._rng.random(len(kw)) if dither is None else dither
         fractions = self._rng.random((self.ranges.section_count, GROUPS, NOISE_WORDS))
         held, ranges = (self._reported, self._kw, self._dither), self.ranges
+        if ranges.quantity == Quantity.BATTERY:  # A site with no battery sends no value.
+            kw = np.where(ranges.high_kw > 0, kw, np.nan)
         has_reported = ~np.isnan(kw)
         np.copyto(self._flags[0], is_load_beyond(kw, battery_kw, ranges.high_kw), where=has_reported)
         if self._flags[0].any():
