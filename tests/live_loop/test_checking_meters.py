@@ -145,7 +145,6 @@ def test_load_that_is_over_the_cap_by_itself_and_that_only_meters_see_is_nearly_
 
 
 @pytest.mark.slow
-@still_open("the time that checking meters take to confirm an overload is not made up for")
 def test_an_overload_that_only_meters_see_and_that_batteries_can_cover_ends_under_the_cap():
     for seed in range(40):
         feeder = under_absent_farms_load(60.0, seed)
@@ -330,7 +329,7 @@ def test_a_low_lone_meter_lets_a_farm_that_hides_load_pass_the_cap_by_less_than_
     assert with_a_low_meter_and_a_liar().worst_mean < 1 + 300 / CAP_KW
 
 
-@still_open("a lone meter that reads a third low is never found, and goes on vouching")
+@still_open("the meter's error and the hidden load cancel, so it agrees with the sum, and vouches")
 def test_a_low_lone_meter_frees_no_guard_for_a_farm_that_hides_load():
     assert with_a_low_meter_and_a_liar().worst_mean < 1
 
@@ -370,3 +369,11 @@ def test_a_steady_lie_near_a_lone_meters_tolerance_causes_no_breach(hidden_kw, s
     feeder.want[0], feeder.load_kw[0], feeder.added_kw[0] = 0, feeder.load_kw[0] + hidden_kw, -hidden_kw
     feeder.run(7200)
     assert feeder.worst_mean < 1
+
+
+@pytest.mark.parametrize("gain", [0.5, 0.67, 0.75])
+def test_a_lone_meter_that_reads_low_is_named_and_frees_no_guard(gain):
+    feeder = with_one_meter()
+    feeder.gains["main"] = gain
+    feeder.run(600)
+    assert "meter main reads less" in feeder.alarm_text and guard_kw(feeder) == pytest.approx(300, abs=5)

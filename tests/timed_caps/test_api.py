@@ -25,6 +25,7 @@ from lowmere.core.protocol.owner.by_tariff import by_tariff
 from lowmere.core.protocol.price_book import PriceBook
 from lowmere.core.protocol.records import Head
 from lowmere.core.protocol.summing import outlook_digest
+from lowmere.core.secagg.live.values import PlainSum
 from lowmere.errors import UserError
 from lowmere.replica.api.caps import add_cap, cancel_cap, list_caps, load_caps
 from lowmere.replica.api.constraints import NewExportCap, set_export_cap
@@ -158,6 +159,27 @@ async def test_a_timed_cap_on_a_summed_branchs_export_is_measured_though_it_has_
     cap = TemporaryCap(NOW, NOW + 4, 100.0, 0, branch_id="mill", direction="export")
     assert (measured(NOW, []), measured(NOW, [cap])) == ({}, {"export branch mill": 100})
     assert (measured(NOW + 4, []), measured(NOW + 8, [])) == ({"export branch mill": 4000}, {})
+
+
+def test_a_new_owner_finishes_the_last_quarter_hour_of_a_cap_on_a_branchs_export():
+    feeder, first, second = with_tree((Branch("mill", 900.0), 10)), FeederLoop(), FeederLoop()
+    cap = TemporaryCap(NOW, NOW + 4, 100.0, 0, branch_id="mill", direction="export")
+    end_s, name = 900.0 * (NOW + 4), "export branch mill"
+
+    def read(loop, times_s):
+        summing = PlainSum(loop.ranges, 0.0, np.random.default_rng(0))
+        for at_s in times_s:
+            loop.read_sum(at_s, summing.tick(int(at_s // 10), at_s, np.full(len(feeder.sites), -20.0)))
+
+    first.follow(CapsInForce(feeder, PriceBook().outlook(NOW, feeder, [cap])))
+    read(first, np.arange(end_s - 905, end_s, 10))
+    second.follow(CapsInForce(feeder, PriceBook().outlook(NOW + 4, feeder, [])))
+    second.inherit(end_s + 2, first.handover(end_s - 5))
+    read(second, [end_s + 5, end_s + 15])
+    measured = second.state.intervals[name][NOW + 3]
+    assert (measured.covered_s, measured.cap_kw) == pytest.approx((900, 100))
+    second.follow(CapsInForce(feeder, PriceBook().outlook(NOW + 8, feeder, [])))
+    assert name not in {each.name for each in second.constraints}
 
 
 async def test_a_feeder_with_no_export_cap_is_told_to_set_one_but_its_sites_need_none():

@@ -29,6 +29,7 @@ ANSWER_LIFE_S = 30.0
 # A meter answers by the lower half of its last 10 s, so it tells too little while batteries step up.
 HELD_ANSWERS = 12  # An excess ends only after so many lower ones.
 CONFIRMED_AFTER = 3  # sums in a row that miss what two meters read
+CONFIRMING_S = 2 * CONFIRMED_AFTER * TICK_S  # those sums, and the time for batteries to answer
 CONFIRMED_STEP = 0.25  # of the cap: the overload that is then assumed. Finer steps would trace a farm.
 JUST_OVER_KW = 1.0  # by which a flow is taken to pass its cap, when a meter says only that it does
 DOUBTED_S = 900.0  # after an objection, nobody is asked to vouch: more answers would trace the hidden load
@@ -166,7 +167,7 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         The sum itself is one, for as much as it reads over the cap.
         """
         sure_kw, (at_s, kw) = seen.draw_kw - seen.unsure_kw, self.confirmed or (-math.inf, 0.0)
-        kw = kw if abs(now_s - at_s) < DOUBTED_S else 0.0
+        kw = kw if _is_held(now_s, at_s) else 0.0
         meters = len(self.over_cap(now_s, cap_kw, 1))
         is_over = meters + (sure_kw + seen.lifted_kw > cap_kw and seen.lifted_kw > kw) >= METERS_NEEDED
         self.missed = (self.missed + 1) * (is_over and sure_kw <= cap_kw + 2 * seen.noise_kw)
@@ -174,6 +175,8 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
             step_kw = (1 + CONFIRMED_STEP) * cap_kw - sure_kw
             kw = max(kw, float(step_kw if meters >= METERS_NEEDED else seen.lifted_kw))
             self.missed, self.confirmed = 0, (now_s, kw)
+        elif kw:
+            kw += min(_make_up_kw(now_s, at_s, kw), CONFIRMED_STEP * cap_kw)
         return seen._replace(unsure_kw=seen.unsure_kw - min(kw, seen.unsure_kw + seen.reserve_kw))
 
     def is_doubted(self, now_s: float) -> bool:
@@ -186,6 +189,20 @@ class CheckingMeters(Struct, dict=True, omit_defaults=True):
         if not is_vouched_for or self.is_doubted(now_s):
             return 0.0
         return freeable_kw(guard_kw, unnoticed_kw, response_s)
+
+
+def _is_held(now_s: float, confirmed_s: float) -> bool:
+    """Whether an overload still counts. It is tested again as an interval begins, with time to make up."""
+    return confirmed_s - DOUBTED_S < now_s < ((confirmed_s + DOUBTED_S / 2) // INTERVAL_S + 1) * INTERVAL_S
+
+
+def _make_up_kw(now_s: float, confirmed_s: float, over_kw: float) -> float:
+    """The load that counts besides, for the time that it took to confirm an overload in this interval.
+
+    It waits until meters could have confirmed more. Sooner, it would hide from them that more is there.
+    """
+    from_s, end_s = confirmed_s + CONFIRMING_S, (confirmed_s // INTERVAL_S + 1) * INTERVAL_S
+    return over_kw * CONFIRMING_S / (end_s - from_s) if from_s <= now_s < end_s else 0.0
 
 
 def freeable_kw(guard_kw: float, unnoticed_kw: float, response_s: float) -> float:

@@ -77,6 +77,11 @@ class FarmsSum:
         floors_kw = (reading.least_kw - may_export * self._lowest_kw).clip(0)
         return (1 + self.bounds.losses) * float(floors_kw @ ~reading.absent)
 
+    def false_kw(self, reading: SumReading) -> float:
+        """The most by which one present farm can have overstated its draw."""
+        spans_kw = self.bounds.import_kw * self._covers_lies - reading.least_kw
+        return float(spans_kw.max(initial=0, where=~reading.absent))
+
     def flows(self, reading: SumReading, seen: Measurement, cap_kw: float) -> tuple[Flow, Flow]:
         """The import and the export that a sum stands for, given what `measure` made of it.
 
@@ -86,7 +91,7 @@ class FarmsSum:
         """
         is_counted, absent, reserves_kw = reading.age != NOT_COUNTED, reading.absent, seen.reserves_kw
         import_kw, low_kw = self.bounds.import_kw, reading.least_kw
-        false_kw = (import_kw * self._covers_lies - low_kw).max(initial=0, where=~absent)
+        false_kw = self.false_kw(reading)
         unshown_kw = (low_kw - self._lowest_kw).clip(0).sum() + self._uninstalled_export_kw
         least_kw = reading.total_kw - unshown_kw - false_kw - (import_kw - low_kw) @ (absent & is_counted)
         doubt = _DOUBTS.get(max(reserves_kw, key=reserves_kw.__getitem__), _ABSENT)

@@ -127,12 +127,27 @@ class FeederLoop:
 
     def inherit(self, now_s: float, last: Handover) -> None:
         """Take over the last owner's record. Call it once, after `follow` and `enrol`."""
-        self.state, names = last.state.saved(), {each.name for each in self.constraints}
+        self.state = last.state.saved()
+        self._finish_timed_exports(int(now_s // INTERVAL_S))
+        names = {each.name for each in self.constraints}
         for name, intervals in self.state.intervals.items():
             if name not in names and max(intervals, default=0) < now_s // INTERVAL_S - KEPT_INTERVALS:
                 del self.state.constraints[name]
         self._fit_state()
         self._restart(now_s)
+
+    def _finish_timed_exports(self, now: int) -> None:
+        """Measure on, until the next round, each branch's export whose record the last owner left open."""
+        recorded, timed = self.state.intervals, self._timed_exports
+        for name in self._feeder.tree.summed:
+            if (
+                name not in timed
+                and max(recorded.get(constraint_name(EXPORT, name), ()), default=0) >= now - 1
+            ):
+                self._timed_exports = self._timed_exports | {name: now + 1 - INTERVALS_PER_HOUR}
+        if self._caps and self._timed_exports != timed:
+            self._follow_roster(self._feeder, self._feeder)
+            self.follow(self._caps)
 
     def _restart(self, now_s: float) -> None:
         """Go on from the record with leases at their worst: as a new owner, or if the clock went back."""
@@ -283,8 +298,10 @@ class FeederLoop:
         for each in self._imports if reading is self.state.sums[""].reading else ():
             summed, sent = self.state.sums[each.branch_id], self.state.constraints[each.name].sent
             if summed.meter_ids and summed.reading and sent and 0 <= now_s - sent.at_s < TICK_S:
-                least_kw = summed.flows[1].bounds_alone.least
-                asked = summed.checking.about_sum(now_s, self._question(now_s, each), sent.seen, least_kw)
+                asked, least_kw = self._question(now_s, each), summed.flows[1].bounds_alone.least
+                # A meter that only a false farm would excuse may be low. Export caps steer by this figure.
+                least_kw += each.sums.false_kw(summed.reading) if asked.caps_kw[1] is None else 0.0
+                asked = summed.checking.about_sum(now_s, asked, sent.seen, least_kw)
                 yield asked, summed.reading.total_kw
 
     def questions_with_no_sum(self, now_s: float) -> list[Question]:
