@@ -2,7 +2,7 @@
 
 from lowmere.core.protocol.codec import decode
 from lowmere.core.protocol.records import Entry
-from lowmere.store.client import Put
+from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import FeederLog
 from tests.coordinator.test_between_rounds import KEYS
 from tests.coordinator.test_stored_versions import A, B, C, cluster, in_virtual_time  # noqa: F401
@@ -27,3 +27,18 @@ async def test_the_last_updates_the_seal_the_merge_and_the_attempt_are_one_write
     assert kinds == ["Opened", "Accepted Sealed Proposed Attempted", "Summed", "Verified"]
     _, loaded = await FeederLog(cluster, "feeder", cluster.owner.fence).load()
     assert [each for each in loaded if each.round == 2] == [each for write in writes for each in write]
+
+
+@in_virtual_time
+async def test_signers_and_the_owner_ask_no_quorum_for_their_reads_of_a_new_outcome(cluster):  # noqa: F811
+    await cluster.found(A, B, C)
+    reads, apply = [], cluster.apply
+
+    def apply_and_note(conditions, then, otherwise):
+        if any(isinstance(each, Get) and each.key == KEYS.digest for each in then):
+            reads.append(not conditions and all(each.may_lag for each in then))
+        return apply(conditions, then, otherwise)
+
+    cluster.apply = apply_and_note
+    await cluster.until(2, 60)
+    assert cluster.versions() == {2} and reads == [True] * 4

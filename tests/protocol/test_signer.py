@@ -1,6 +1,7 @@
 """P7: real signers, on a model of the store that a thief with one replica's keys can rewrite."""
 
 import asyncio
+import copy
 import dataclasses
 import random
 import time
@@ -513,3 +514,26 @@ def test_a_lone_signers_feeders_all_wait_for_the_same_write_of_the_copy(first):
     asyncio.run(copy_once())
     assert all(votes_in(cluster._do(under(FeederKeys(each).votes)))[0].signature for each in feeder_ids)
     assert not cluster._do(under(COMING_VOTES))
+
+
+@pytest.mark.parametrize("looks_meanwhile", [False, True])
+async def test_a_member_that_lags_gets_no_signature_for_an_outcome_that_was_stored_only_before_its_round(
+    first, looks_meanwhile
+):
+    cluster = Cluster(first)
+    signer = Signer(cluster, cluster.clock, cluster.disks[A.public_key], lambda: A, int)
+    cluster.write(cluster.outcome(1))
+    await signer._look()
+    cluster.write(early := cluster.outcome(3))
+    lagging, txn = copy.deepcopy(cluster), cluster.txn
+    cluster.write(cluster.outcome(2))
+    cluster.clock.set(SETTINGS.start_of(3) + 60)
+    if looks_meanwhile:
+        await signer._look()
+
+    def txn_or_lag(conditions, then, *rest):
+        return (lagging.txn if getattr(then[0], "may_lag", False) else txn)(conditions, then, *rest)
+
+    cluster.txn = txn_or_lag
+    assert await signer._try_to_vote("feeder", may_lag=True)
+    assert cluster.disks[A.public_key].load().feeders["feeder"].round < early.round

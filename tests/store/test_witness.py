@@ -8,6 +8,7 @@ from lowmere.store.replies import Header, Member, Members, Pair, Range, Response
 from lowmere.store.witness import CopiesDiffer, Witnesses
 
 READ = {"compare": [], "success": [{"request_range": {"key": b"k"}}], "failure": []}
+LAGGING = READ | {"success": [{"request_range": {"key": b"k", "serializable": True}}]}
 
 
 class Copies:
@@ -47,6 +48,26 @@ async def test_a_member_that_missed_a_write_refuses_and_the_others_answer(meanwh
 async def test_neither_of_two_that_differ_answers(mine, theirs):
     with pytest.raises(StoreUnavailable):
         await Copies(mine, b=theirs, c=None).last_written()
+
+
+@pytest.mark.parametrize(
+    ("theirs", "quorums"), [("kxk", 0), ("kxkk", 0), ("kx", 1)], ids=["level", "ahead", "behind"]
+)
+async def test_a_read_that_may_lag_asks_a_quorum_only_if_its_witness_is_behind(theirs, quorums):
+    copies, asked = Copies("kxk", b=theirs), []
+
+    async def call(path, request, kind, deadline_s, url):
+        if kind is TxnReply and not request["success"][0]["request_range"]["serializable"]:
+            asked.append(url)
+            copies.writes[url] = "kxk"
+        return await copies.call(path, request, kind, deadline_s, url)
+
+    assert (await Witnesses(call).read(LAGGING, 0)).header.revision == 3 and asked == ["b"] * quorums
+
+
+async def test_a_member_that_missed_a_write_refuses_a_read_that_may_lag():
+    with pytest.raises(CopiesDiffer):
+        await Witnesses(Copies("kk", b="kxk", c="kxk").call).read(LAGGING, 0)
 
 
 async def test_a_key_that_is_written_between_any_two_reads_is_still_confirmed():

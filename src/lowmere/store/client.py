@@ -85,6 +85,9 @@ class Get(Struct, frozen=True):
     descending: bool = False
     keys_only: bool = False  # Each item's value is then empty.
     after_revision: int = 0  # Keys that were last written by then are counted, but not returned.
+    # If all reads of a transaction with no conditions say so, no quorum is asked. The answer is then what
+    # the store held at some moment after all that this member has told of. Another voter still confirms it.
+    may_lag: bool = False
 
 
 class Delete(Struct, frozen=True):
@@ -393,6 +396,7 @@ def _request(operation: Operation) -> dict[str, object]:
     if isinstance(operation, Get):
         order = {"sort_order": "DESCEND"} if operation.descending else {}
         span |= {"keys_only": True} if operation.keys_only else {}
+        span |= {"serializable": True} if operation.may_lag else {}
         span |= {"min_mod_revision": operation.after_revision + 1} if operation.after_revision else {}
         return {"request_range": {**span, **order, "limit": operation.limit}}
     return {"request_delete_range": span}

@@ -186,6 +186,14 @@ class FeederLog:
             return [self._read_ahead.pop(each) for each in gets]
         return await persist(lambda wait_s: self._read(wait_s, *gets))
 
+    async def read_lagging(self, *gets: Get) -> list[list[Item]]:
+        """As `read`, but as of some moment since our last write, which saves asking a quorum."""
+        lagging = [replace(each, may_lag=True) for each in (Get(self._keys.owner), *gets)]
+        owners, *items = (await persist(partial(self._client.txn, (), lagging, ()))).items
+        if revision_of(owners) != self._fence:
+            raise Fenced
+        return items
+
     async def ensure_digest(self, head: Head | None) -> None:
         """Stores the loaded head's digest, if the feeder is new, or its head was restored or withdrawn."""
         keys, digest = self._keys, encode(Digest.of(head))

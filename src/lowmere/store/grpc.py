@@ -40,7 +40,7 @@ _MESSAGES = {
     "Compare": "Result result 1, Target target 2, bytes key 3, int64 mod_revision 6, bytes value 7, "
     "int64 lease 8, bytes range_end 64",
     "Range": "bytes key 1, bytes range_end 2, int64 limit 3, int64 revision 4, Order sort_order 5, "
-    "bool keys_only 8, bool count_only 9, int64 min_mod_revision 10",
+    "bool serializable 7, bool keys_only 8, bool count_only 9, int64 min_mod_revision 10",
     "Put": "bytes key 1, bytes value 2, bool ignore_value 5",
     "Delete": "bytes key 1, bytes range_end 2",
     "Operation": "Range request_range 1, Put request_put 2, Delete request_delete_range 3",

@@ -69,11 +69,13 @@ async def count_votes(
     replicas, wanted = own.replicas, own.replicas.majority
     wait_s = LONGEST_WAIT_S if is_new and log.votes.is_watched else 0.0
     outcome = decode(head.outcome.body, Outcome) if head and not head.withdrawn_from else None
+    read = log.read_lagging if is_new else log.read
     while True:
         await log.votes.wait_for(wanted, wait_s)
         log.votes.clear()
         wait_s = min(max(1.5 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S)
-        digests, items, marks = await log.read(Get(keys.digest), under(keys.votes), Get(keys.given_up))
+        digests, items, marks = await read(Get(keys.digest), under(keys.votes), Get(keys.given_up))
+        read = log.read
         if not digests:
             raise Fenced  # The next owner stores it again.
         votes, written = votes_in(items), (digests[0].created, digests[0].writes)

@@ -68,6 +68,10 @@ class Witnesses:
     async def _confirmed_by(
         self, url: str, request: Request, first: Awaitable[TxnReply], deadline_s: float
     ) -> TxnReply:
+        if _may_lag(request):
+            if await self._held_then(url, request, await first, deadline_s):
+                return await first
+            request = _with_options(request, serializable=False)
         theirs, mine = await self._txn(_keys_of(request), deadline_s, url), await first
         for _ in range(TRIES):
             if mine.succeeded == theirs.succeeded:
@@ -86,6 +90,15 @@ class Witnesses:
                 theirs = await self._txn(_keys_of(request), deadline_s, url)
             mine = await self._txn(request, deadline_s)
         raise CopiesDiffer
+
+    async def _held_then(self, url: str, request: Request, mine: TxnReply, deadline_s: float) -> bool:
+        """Whether that voter held the same at our revision. It asks a quorum only if it is not yet there."""
+        then = _keys_of(request, mine.header.revision)
+        try:
+            theirs = await self._txn(then, deadline_s / 2, url)
+        except StoreUnavailable:
+            theirs = await self._txn(_with_options(then, serializable=False), deadline_s / 2, url)
+        return _found(mine) == _found(theirs)
 
     async def _txn(self, request: Request, deadline_s: float, url: str = "") -> TxnReply:
         reply: TxnReply = await self._call("kv/txn", request, TxnReply, deadline_s, url)
@@ -125,7 +138,15 @@ class Witnesses:
 
 def _keys_of(request: Request, revision: int = 0) -> Request:
     """The same reads without their values, as of a revision; 0 is the latest."""
-    options = {"keys_only": True, "revision": revision}
+    return _with_options(request, keys_only=True, revision=revision)
+
+
+def _may_lag(request: Request) -> bool:
+    reads = request["success"] + request["failure"]
+    return not request["compare"] and all(each["request_range"].get("serializable") for each in reads)
+
+
+def _with_options(request: Request, **options: object) -> Request:
     return request | {
         branch: [{"request_range": each["request_range"] | options} for each in request[branch]]
         for branch in request.keys() - {"compare"}

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import logging
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable
@@ -184,6 +186,8 @@ class Signer:
         self._wakeup = asyncio.Event()
         self._trouble = ""
         self._quiet_looks, self._looked_under = 0, (0, 0)  # and the recovery epoch and list of the last
+        # By the last look: a digest with a higher revision than this was written after that time.
+        self._written_by: tuple[float, float] = math.inf, -math.inf
 
     async def run(self) -> NoReturn:
         """Vote on each new outcome, until cancelled."""
@@ -217,7 +221,7 @@ class Signer:
             async with self._turns[feeder_id]:
                 named.remove(feeder_id)
                 self._settled.pop(feeder_id, None)
-                if not await self._try_to_vote(feeder_id) or feeder_id not in self._settled:
+                if not await self._try_to_vote(feeder_id, may_lag=True) or feeder_id not in self._settled:
                     self._wakeup.set()
 
         def on_events(digests: list[Item]) -> None:
@@ -232,6 +236,7 @@ class Signer:
 
     async def _look(self) -> bool:
         """Votes wherever that is due, and returns whether the store answered."""
+        before_s = self._clock.now_s()
         try:
             revisions = await self._client.revisions(
                 [under(layout.DIGESTS), under(layout.VOTES)], self._deadline_s
@@ -247,19 +252,20 @@ class Signer:
         due = [each for each in due if not self._turns[each].locked()]  # The rest are being voted on.
         self._quiet_looks *= not due
         self._looked_under = recovery_epoch, own.replicas.number
+        self._written_by = max(revisions.values(), default=0), before_s
         return all(await asyncio.gather(*map(self._vote_in_turn, due)))
 
     async def _vote_in_turn(self, feeder_id: str) -> bool:
         async with self._turns[feeder_id]:
             return await self._try_to_vote(feeder_id)
 
-    async def _try_to_vote(self, feeder_id: str) -> bool:
+    async def _try_to_vote(self, feeder_id: str, *, may_lag: bool = False) -> bool:
         try:
             last = self._record.feeders.get(feeder_id)
-            while True:
+            for is_lagging in itertools.chain([may_lag], itertools.repeat(False)):
                 with contextlib.suppress(_Overtaken):
                     async with self._vote_slots:
-                        ballot = await self._decide(feeder_id, last.round + 1 if last else 1)
+                        ballot = await self._decide(feeder_id, last.round + 1 if last else 1, is_lagging)
                     # It holds no slot meanwhile, so one write of each copy serves every feeder.
                     if ballot and ballot.announced and not await self._may_publish(ballot.announced):
                         return False
@@ -286,17 +292,24 @@ class Signer:
             return len(names) > 1
         return True
 
-    async def _decide(self, feeder_id: str, likely_round: int) -> _Ballot | None:
-        """Our vote, unless the store has it. A signature is on our disk, and announced if copies need it."""
+    async def _decide(self, feeder_id: str, likely_round: int, may_lag: bool = False) -> _Ballot | None:
+        """Our vote, unless the store has it. A signature is on our disk, and announced if copies need it.
+
+        A read that `may_lag` asks no quorum. Unless that is enough to sign, it raises _Overtaken.
+        """
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
         recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         last, key = self._record.feeders.get(feeder_id), keys.vote(own.public_key)
         gets = [Get(keys.digest), Get(keys.head), under(keys.votes), Get(keys.evidence(likely_round))]
-        gets += [under(layout.COMING_VOTES + keys.votes)]
+        gets = [replace(each, may_lag=may_lag) for each in (*gets, under(layout.COMING_VOTES + keys.votes))]
         digests, heads, items, early, coming = (await self._client.txn((), gets, (), self._deadline_s)).items
         if not digests or recovery_epoch != self._recovery_epoch():
             return None
         (digest,), after_s = digests, self._clock.now_s()
+        if may_lag:  # The digest may have been replaced long ago, before its round began.
+            revision, looked_s = self._written_by
+            is_newer = digest.revision > revision and self._looked_under[0] == recovery_epoch
+            before_s = min(before_s, looked_s) if is_newer else -math.inf
         position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
         named, head = decode(digest.value, Digest), value_of(heads, Head, None)
         evidence = await self._evidence_of(head, keys, early) if head else None
@@ -305,6 +318,8 @@ class Signer:
         )
         is_first = not last and self._record.is_complete and self._has_always_been_current()
         vote, signed = vote_on(seen, own, last, is_first)
+        if may_lag and not vote.signature:
+            raise _Overtaken
         if signed:
             await self._remember(feeder_id, signed)
         ours = [each for each in items if each.key == key]
