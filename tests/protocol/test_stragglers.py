@@ -4,7 +4,7 @@ import pytest
 
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update
 from lowmere.core.protocol.owner.gathering import UPLOAD
-from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, Stragglers
+from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, TRIPS, Stragglers
 from lowmere.core.protocol.records import Accepted, Attempted, Opened
 from tests.protocol.world import SETTINGS, World, of_type
 
@@ -150,6 +150,44 @@ def test_the_last_of_many_farms_is_given_up_soon_after_it_was_last_asked(back_s,
         world.now = back_s
         world.owner.joined(world.now, world.identities[ONE].card)
     assert len(world.play().checked) == 49 and world.now == closes_s
+
+
+@pytest.mark.parametrize(
+    ("farms", "silent", "closes_s"),
+    [(20, 1, BRIEF_S), (30, 2, LINGER_S), (40, 2, BRIEF_S), (60, 3, LINGER_S)],
+)
+def test_one_or_two_silent_farms_are_the_last_few_of_a_middling_feeder(farms, silent, closes_s):
+    missing = set(map(str, range(silent)))
+    assert Stragglers().closes_s(0.0, farms - silent, missing, missing) == closes_s
+
+
+def test_answers_that_were_sent_again_do_not_restart_the_wait_for_a_silent_farm():
+    stragglers, missing = Stragglers(), set("abcde")
+    stragglers.answered(0.05, "f", 0, 0, GRACE_S)
+    stragglers.closes_s(0.1, 95, missing, missing)
+    assert stragglers.closes_s(0.35, 99, {"a"}, missing) == pytest.approx(0.1 + BRIEF_S + TRIPS * 0.05)
+
+
+@pytest.mark.parametrize(
+    ("farms", "gone", "waited_s"), [(12, 1, 0), (16, 5, 0), (9, 1, GRACE_S), (20, 10, GRACE_S)]
+)
+def test_farms_whose_ticks_have_stopped_are_awaited_only_if_the_sum_needs_them_or_half_have(
+    farms, gone, waited_s
+):
+    world = World(farms)
+    site_ids = set(list(world.sites)[:gone])
+    silence(world, site_ids, MaskedShare)
+    world.owner.participants.find_silent = lambda: site_ids
+    evidence = world.play(1)
+    assert world.now == waited_s and set(world.sites) - set(evidence.checked) == site_ids
+
+
+def test_a_farm_whose_ticks_have_stopped_is_no_keeper_but_counts_if_it_answers():
+    group = set(World().run(1, until=Attempted).keepers[0])
+    world = World()
+    world.owner.participants.find_silent = lambda: group
+    assert group.isdisjoint(keeper for each in world.run(1, until=Attempted).keepers for keeper in each)
+    assert len(world.play().checked) == 12
 
 
 def test_one_of_many_farms_that_is_a_little_slow_misses_only_its_first_check():

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -186,7 +187,9 @@ class Attempts:
         expected = present & self.participants.awaited()
         if self._is_last_attempt(log):
             return CheckEnded(f"its keepers did not finish it in {log.attempts} attempts")
-        keepers = self._committee.select(log.opened, expected, self.participants.present)
+        ticking = expected - self.participants.gone()
+        select = partial(self._committee.select, log.opened, present=self.participants.present)
+        keepers = select(ticking) or select(expected)
         if len(expected) < MIN_SUM or not keepers:
             absent = self.participants.awaited() - present
             if not self._reached(now, min(self.participants.wait_until(absent), last_call_s)):
@@ -201,8 +204,8 @@ class Attempts:
 
     def _close_check(self, now: float, log: RoundLog, session: SecAggSession) -> Step:
         """Stop taking masked draws, once all are in or their time is up."""
-        answered, present = len(session.draws), self.participants.present
-        closes_s = min(session.ends_s, self._stragglers.closes_s(now, answered, session.missing, present))
+        farms = len(session.draws), session.missing, self.participants.present, self.participants.gone()
+        closes_s = min(session.ends_s, self._stragglers.closes_s(now, *farms))
         if now >= closes_s and session.needs_missing_farms():
             closes_s = session.ends_s
         if not self._reached(now, min(closes_s, self.participants.wait_until(session.missing))):
@@ -258,7 +261,7 @@ class Attempts:
         """Whether to wait on. A keeper that is needed only to name a few farms is not waited for long."""
         awaited, ends_s = set(session.silent()), session.ends_s
         if verdict:
-            awaited &= self.participants.present.keys()
+            awaited = (awaited & self.participants.present.keys()) - self.participants.gone()
             self._judged_s = min(self._judged_s, now)
             if len(verdict.left_out) <= min(MAX_DISPUTED, len(session.sites) - MIN_SUM):
                 ends_s = min(ends_s, lingered_s(self._queried_s, self._judged_s))

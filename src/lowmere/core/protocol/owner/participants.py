@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Set
 
 from lowmere.core.secagg.mask_keys import SignedMaskKey
 
@@ -17,6 +17,7 @@ class Participants:
         self.keeper_nonces: dict[str, bytes] = {}  # from each farm's last greeting
         # Connected farms that the round's roster lacks, each with its card, relay and keeper's nonce.
         self.newcomers: dict[str, tuple[SignedMaskKey, str, bytes]] = {}
+        self.find_silent: Callable[[], Set[str]] = frozenset  # the farms whose ticks have stopped
         self._grace_s = grace_s
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
@@ -65,6 +66,11 @@ class Participants:
     def awaited(self) -> set[str]:
         """The farms that have not been given up on."""
         return set(self._awaited)
+
+    def gone(self) -> Set[str]:
+        """The farms whose ticks have stopped. If half have, the fault is more likely ours, so none is."""
+        silent = self.find_silent()
+        return silent if 2 * len(silent) < len(self._awaited) else frozenset()
 
     def in_touch(self, now: float) -> set[str]:
         """The farms that are connected, or have only just left, since most come straight back.
