@@ -51,18 +51,17 @@ async def test_a_look_shows_every_ended_round_however_far_the_background_has_rea
     (decisions := Slow()).decide(MANY, 1)
     await decisions.look()
     decisions.decide(MANY, 2)
-    decisions.read_ahead(decisions.store, decisions.rounds)
+    ahead = asyncio.create_task(decisions.read_ahead(decisions.store, decisions.rounds))
     await asyncio.sleep(ahead_s)
     reads = decisions.reads
     assert await decisions.look() == decisions.rounds
     assert (decisions.reads == reads) == (ahead_s == 60)
-    decisions.close()
+    ahead.cancel()
 
 
 async def test_a_failure_in_the_background_is_not_hidden():
     (decisions := Slow()).decide(MANY, 1)
     decisions.failing = {"f2"}
-    decisions.read_ahead(decisions.store, decisions.rounds)
-    await asyncio.sleep(60)
+    await decisions.read_ahead(decisions.store, decisions.rounds)
     with pytest.raises(StoreUnavailable):
         await decisions.look()

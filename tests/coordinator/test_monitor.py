@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lowmere.cli.status import _feeder_lines
 from lowmere.core.grid.arrays import pack
 from lowmere.core.grid.site import DAY
+from lowmere.core.protocol.caps import TemporaryCap
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.messages import HealthReport
 from lowmere.core.protocol.settings import Prices, Timings
@@ -37,6 +38,7 @@ from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, Put, StoreUnavailable
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.notices import notice_of
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.votes import read_head
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
@@ -135,6 +137,30 @@ async def test_rounds_that_were_never_run_are_not_refusals(scene):
     assert any(
         "3 rounds in a row were refused" in each.text for each in find_alarms(started, RecoveryMarker())
     )
+
+
+async def test_a_look_is_one_read_and_a_new_cap_has_no_roster_read_again(scene, monkeypatch):
+    async def txn(conditions, then, *_):
+        reads.append(then)
+        return scene.store.apply(conditions, then, ())
+
+    async def change(key, value):
+        scene.store.apply((), [put := Put(key, encode(value)), notice_of([put])], ())
+        reads.clear()
+        return await scene.feeder()
+
+    while not (await scene.feeder()).last.is_signed:
+        await asyncio.sleep(0.1)
+    for task in scene.tasks:
+        task.cancel()
+    scene.tasks.append(asyncio.create_task(scene.monitor.keep_up()))
+    keys, reads, now = layout.FeederKeys(ROSTER.feeder_id), [], int(scene.clock.now_s() // INTERVAL_S)
+    await asyncio.sleep(0.1)
+    await change(keys.caps, ())
+    monkeypatch.setattr(scene.store, "txn", txn)
+    assert (await change(keys.caps, (TemporaryCap(now, now + 1, 1.0, now),))).cap_kw == 1
+    assert len(reads) == 1 and not any(each.key == layout.ROSTERS for each in reads[0])
+    assert (await change(keys.roster, replace(ROSTER, cap_kw=9999.0))).nominal_cap_kw == 9999
 
 
 async def test_a_silent_replica_is_an_alarm_while_the_others_compare_their_copies(scene, monkeypatch):

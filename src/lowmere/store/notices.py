@@ -5,6 +5,7 @@ Every change writes `layout.NOTICE`. An empty value, as an earlier release write
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NoReturn
 
@@ -13,6 +14,7 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Operation, Put, StoreUnavailable
 
 MOST_NAMED = 1000  # feeders in a notice. A change to more is taken for one to all.
+MOST_LOGGED = 1000  # notices
 AGAIN_S = 0.5  # after a watch has ended
 _UNREAD = layout.FEEDERS, layout.OPERATORS, layout.NOTICE, layout.CLAIMS, layout.LOGOUTS  # by any owner
 
@@ -33,6 +35,37 @@ async def keep_watching(client: Client, span: Get, on_events: Callable[[list[Ite
         with contextlib.suppress(StoreUnavailable):
             await client.watch_events(span, 0, lambda items, _: on_events(items))
         await asyncio.sleep(AGAIN_S)
+
+
+class NoticeLog:
+    """The latest notices, for one who reads the store only now and then."""
+
+    def __init__(self) -> None:
+        self._seen = deque[Item](maxlen=MOST_LOGGED)
+
+    async def watch(self, client: Client) -> NoReturn:
+        """Keep each notice as it is stored, until cancelled."""
+
+        def take(items: list[Item]) -> None:
+            self._seen.extend(items) if items else self._seen.clear()  # It may now be another store.
+
+        await keep_watching(client, Get(layout.NOTICE), take)
+
+    def named_after(self, old: Item) -> set[str]:
+        """The feeders that the watch has seen named since that notice. There may be others."""
+        return {each for notice in self._after(old) for each in _named_in(notice) or ()}
+
+    def changed_between(self, old: Item, new: Item) -> set[str] | None:
+        """The feeders that were changed between two reads of the notice. None if they may be any."""
+        between = [each for each in self._after(old) if each.revision < new.revision]
+        named = [_named_in(each) for each in (*between, new)]
+        is_whole = (new.created, new.writes) == (old.created, old.writes + len(named))
+        if new.revision <= old.revision or not is_whole or None in named:
+            return None
+        return {each for feeder_ids in named for each in feeder_ids or ()}
+
+    def _after(self, old: Item) -> list[Item]:
+        return [each for each in self._seen if each.revision > old.revision]
 
 
 class Notices:
@@ -68,8 +101,12 @@ class Notices:
         return (notice.created, notice.writes) == (self._taken.created, self._taken.writes + 1)
 
     def _take(self, notice: Item) -> None:
-        feeder_ids = None
-        with contextlib.suppress(Malformed):
-            feeder_ids = decode(notice.value, list[str]) if self._is_next(notice) else None
+        feeder_ids = _named_in(notice) if self._is_next(notice) else None
         self._taken = notice
         self._on_change(feeder_ids)
+
+
+def _named_in(notice: Item) -> list[str] | None:
+    with contextlib.suppress(Malformed):
+        return decode(notice.value, list[str])
+    return None

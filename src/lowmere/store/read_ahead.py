@@ -17,6 +17,7 @@ class ReadAhead:
     def __init__(self, client: Client) -> None:
         self._client = client
         self._found: dict[Get, list[Item]] = {}
+        self._counts: dict[Get, int] = {}
         self._revision = 0
         self._failure: StoreUnavailable | None = None
 
@@ -39,6 +40,7 @@ class ReadAhead:
             self._failure = error
         else:
             self._found, self._revision = dict(zip(gets, result.items, strict=True)), result.revision
+            self._counts = dict(zip(gets, result.counts, strict=False))
             asyncio.get_running_loop().call_soon(self._found.clear)
 
     async def read(self, *gets: Get) -> list[list[Item]]:
@@ -53,6 +55,8 @@ class ReadAhead:
             self._failure = None
             raise failure
         if then and not conditions and all(each in self._found for each in then):
-            return TxnResult(True, [self._found[cast(Get, each)] for each in then], self._revision)
+            gets = cast(Sequence[Get], then)
+            counts = [self._counts[each] for each in gets if each in self._counts]
+            return TxnResult(True, [self._found[each] for each in gets], self._revision, counts)
         self._found = {}
         return await self._client.txn(conditions, then, *rest, **options)

@@ -54,13 +54,18 @@ class Table(Generic[T]):
         return True
 
 
+def reads_for(*tables: Table[Any]) -> list[Get]:
+    """What `refresh` reads first."""
+    return [*(table.changes for table in tables), Get(layout.GAP)]
+
+
 async def refresh(client: Client, *tables: Table[Any]) -> None:
     """Brings the tables up to one revision of the store. Raises StoreUnavailable or Malformed."""
     whole: set[Table[Any]] = set()  # Keys may go on being deleted, so these stay whole reads.
     while True:
         for table in whole:
             table.forget()
-        found = await client.txn((), [*(table.changes for table in tables), Get(layout.GAP)])
+        found = await client.txn((), reads_for(*tables))
         as_of = found.revision, revision_of(found.items[-1])
         answers = zip(tables, found.items, found.counts, strict=False)
         if not (failed := {table for table, items, count in answers if not table.take(items, count, as_of)}):

@@ -45,7 +45,7 @@ from lowmere.store.credentials import read_register
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import RecoveryMarker
 from lowmere.store.segments import Fetch
-from lowmere.store.tables import Table, refresh
+from lowmere.store.tables import Table, reads_for, refresh
 
 MOST_ROUNDS_BEHIND = 2  # that a progress record may be, and still be taken for one about to be replaced
 
@@ -78,8 +78,14 @@ class FeederReader:
             Table.of(layout.REPORT_COUNTS, ReportCounts),
             Table(layout.LIVE, lambda item: RecordedDraws(decode(item.value, DrawRecord))),
         )
+        self._tips = Table.of(layout.TIPS, Tip)  # `catch_up` has its own, so that it holds up no `read`.
         self._draws: dict[str, RecordedDraws] = {}
         self._acks_known_s: dict[str, float] = {}
+
+    @property
+    def likely_reads(self) -> list[Get]:
+        """What `read` reads if no round has just ended."""
+        return reads_for(*self._records)
 
     async def read(
         self,
@@ -99,7 +105,9 @@ class FeederReader:
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         resigned, held = self._detector.resigned(), set()
-        decisions = await self._decisions.of_all(client, self._last_rounds(sizes), patient_until_s)
+        decisions = await self._decisions.of_all(
+            client, self._last_rounds(records.tips, sizes), patient_until_s
+        )
         faulty_farms = await for_each(
             [each for each, counts in report_counts.items() if counts.faulty],
             lambda each: self._faulty.read(client, each, revisions[each]),
@@ -163,19 +171,15 @@ class FeederReader:
         feeders = [self._with_alarmed_branches(each) for each in feeders]
         return excuse_those_without_farms(feeders, held)
 
-    def close(self) -> None:
-        """Stop any reading in the background."""
-        self._decisions.close()
-
     async def catch_up(self, client: Client) -> None:
-        """In a large cluster, start to read the rounds that have ended, so that `read` finds few."""
+        """In a large cluster, read the rounds that have ended, so that `read` finds few."""
         if len(feeder_ids := self._listings.by_feeder) > AT_ONCE:
-            await refresh(client, self._records.tips)
-            self._decisions.read_ahead(client, self._last_rounds(feeder_ids))
+            await refresh(client, self._tips)
+            await self._decisions.read_ahead(client, self._last_rounds(self._tips, feeder_ids))
 
-    def _last_rounds(self, feeder_ids: Iterable[str]) -> dict[str, tuple[int, int]]:
+    def _last_rounds(self, table: Table[Tip], feeder_ids: Iterable[str]) -> dict[str, tuple[int, int]]:
         """Each feeder's last decided round; and if it has reserves or branches, its roster's revision."""
-        tips, listings, none = self._records.tips.rows, self._listings.by_feeder, Tip()
+        tips, listings, none = table.rows, self._listings.by_feeder, Tip()
         return {
             each: (
                 tips.get(each, none).decided_round,

@@ -54,7 +54,6 @@ class LastDecisions:
     def __init__(self, cluster_key: bytes, fetch: Fetch = no_history) -> None:
         self._cluster_key, self._fetch = cluster_key, fetch
         self._decisions: dict[str, LastDecision] = {}
-        self._background: asyncio.Task[object] | None = None
 
     async def of_all(
         self, client: Client, rounds: Mapping[str, tuple[int, int]], patient_until_s: float
@@ -69,22 +68,15 @@ class LastDecisions:
             due, lambda each: self.read(client, each, patient_until_s, rounds[each][1])
         )
 
-    def read_ahead(self, client: Client, rounds: Mapping[str, tuple[int, int]]) -> None:
-        """Start to read those of these decisions that are new, so that `of_all` has few left to read."""
+    async def read_ahead(self, client: Client, rounds: Mapping[str, tuple[int, int]]) -> None:
+        """Read those of these decisions that are new, so that `of_all` has few left to read."""
 
         async def read(feeder_id: str) -> None:
             if not self.known(feeder_id, *rounds[feeder_id]):
                 with contextlib.suppress(StoreUnavailable, Malformed):  # `of_all` tells of these.
                     await self.read(client, feeder_id, time.monotonic() + VOTE_S, rounds[feeder_id][1])
 
-        if not self._background or self._background.done():
-            new = [each for each, last in rounds.items() if last[0] and not self.known(each, *last)]
-            self._background = asyncio.create_task(for_each(new, read, FEW))
-
-    def close(self) -> None:
-        """Stop any reading in the background."""
-        if self._background:
-            self._background.cancel()
+        await for_each([each for each, last in rounds.items() if last[0]], read, FEW)
 
     def known(self, feeder_id: str, round: int, roster_revision: int) -> LastDecision | None:
         """The decision that was last read, if it is signed, and is of this round and roster."""

@@ -36,23 +36,31 @@ from lowmere.replica.monitoring.health import (
 from lowmere.replica.monitoring.listings import Listings
 from lowmere.replica.monitoring.openadr import OpenAdrLink, current_link
 from lowmere.replica.monitoring.price_coverage import priced_until_s
+from lowmere.replica.monitoring.roll_call import RollCall
 from lowmere.replica.monitoring.signatures import VoteWatch
 from lowmere.replica.ownership.heartbeat import FailureDetector, timings_for
 from lowmere.runtime.clock import INTERVAL_S, Clock
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, StoreUnavailable, revision_of, under, value_of
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of
 from lowmere.store.copy_notes import fresh_notes
 from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
-from lowmere.store.recovery_marker import HalfRestored, RecoveryMarker, marker_in, refuse_if_half_restored
+from lowmere.store.notices import keep_watching
+from lowmere.store.read_ahead import ReadAhead
+from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
 from lowmere.store.segments import lacking_in
 from lowmere.store.upgrade import is_upgraded
 from lowmere.store.votes import VOTE_S
 
 DEADLINE_S = 3.0
-CATCH_UP_S = 2.0  # between looks for rounds that have ended, in a large cluster
+CATCH_UP_S = 2.0  # at least, between looks for rounds that have ended, in a large cluster
 FRESH_S = 1.0  # for how long one look serves those who need no login
 PAGE = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)  # Nothing else may go into a link or a header.
+_SETTINGS = [Get(key) for key in (layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE)]
+_NOTES = [
+    *map(under, (layout.OPENADR_LINKS, layout.PAGES, layout.COPIES, layout.LACKING)),
+    *map(Get, (layout.ALARMS_SINCE, layout.UNREVIEWED)),
+]
 
 
 class NoQuorum(StoreUnavailable):
@@ -75,6 +83,8 @@ class Monitor:
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._supervisors)
+        self._roll_call = RollCall(self._supervisors, self._member)
+        self._stack.callback(self._roll_call.close)
         self._detector, self._votes = FailureDetector(), VoteWatch()
         self._kept = config.replica_list_cache()
         self._lock = asyncio.Lock()
@@ -86,7 +96,6 @@ class Monitor:
         self._feeders = FeederReader(
             bytes.fromhex(config.cluster_key), self._listings, self._detector, clock, History(config).fetch
         )
-        self._stack.callback(self._feeders.close)
 
     async def close(self) -> None:
         """Close its connections."""
@@ -109,10 +118,15 @@ class Monitor:
             return self._health
 
     async def keep_up(self) -> NoReturn:
-        """Read rounds as they end, so that a look is quick however many have."""
-        while True:
-            await asyncio.sleep(CATCH_UP_S)
-            async with self._lock:
+        """Follow changes, and read rounds as they end, so that a look is quick however many there are."""
+        own, has_outcomes = self._client(self._member.local_client_url), asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._listings.notices.watch(own))
+            tasks.create_task(keep_watching(own, under(layout.DIGESTS), lambda _: has_outcomes.set()))
+            while True:
+                await has_outcomes.wait()
+                await asyncio.sleep(CATCH_UP_S)
+                has_outcomes.clear()
                 with contextlib.suppress(StoreUnavailable, Malformed):  # A look tells of these.
                     await self._feeders.catch_up(self.source)
 
@@ -148,7 +162,7 @@ class Monitor:
     async def _look(self) -> Health:
         member = self._member
         peers = current_peers(member)
-        statuses = await self._supervisors.survey(peers, member.cluster_id)
+        statuses = await self._roll_call.statuses(peers)
         replicas = tuple(_replica(peer.name, statuses.get(peer.name)) for peer in peers)
         voters = {each.name for each in replicas if each.state == "voting"}
         if voters and all(statuses[name].copy_doubt for name in voters):  # All their disks may be old.
@@ -161,12 +175,17 @@ class Monitor:
                 return health
         return with_alarms(Health(False, False, member.name, self._clock.now_s(), replicas), [NO_QUORUM])
 
-    async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
+    async def _with_quorum(self, member: Client, replicas: Sequence[ReplicaHealth]) -> Health:
+        parts = self._listings, self._votes, self._feeders
+        likely = [get for part in parts for get in part.likely_reads] if self._listings.by_feeder else []
+        client = (ahead := ReadAhead(member)).client
+        await ahead.fetch([*_SETTINGS, *_NOTES, Get(layout.UPGRADED), under(layout.WORKERS), *likely])
         try:
-            settings, sizes, gap, notice = await _read_settings(client)
+            settings, sizes, gaps, notices = await _read_settings(client)
         except HalfRestored:
             return self._while_restoring(replicas, RESTORING)
-        sizes = await self._listings.refresh(client, sizes, notice)
+        gap, (links, pages, copies, lacking, since, unreviewed) = marker_in(gaps), await client.read(*_NOTES)
+        sizes = await self._listings.refresh(client, sizes, notices, revision_of(gaps))
         self._detector.is_upgraded = self._detector.is_upgraded or await is_upgraded(client)
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
@@ -188,12 +207,9 @@ class Monitor:
                 client, settings, sizes, live, replicas, gap, patient_until_s
             )
         )
-        notes = await client.read(
-            under(layout.OPENADR_LINKS), under(layout.PAGES), Get(layout.ALARMS_SINCE), Get(layout.UNREVIEWED)
-        )
-        links, pages = by_feeder(notes[0], OpenAdrLink), by_feeder(notes[1], str)
+        link_of, page_of = by_feeder(links, OpenAdrLink), by_feeder(pages, str)
         now_s = self._clock.now_s()
-        tariffs = await self._listings.tariffs(client, sizes, int(now_s // INTERVAL_S), notice)
+        tariffs = await self._listings.tariffs(client, sizes, int(now_s // INTERVAL_S))
         health = Health(
             running=not gap.is_restoring and all(each.is_running for each in feeders),
             quorum=True,
@@ -203,16 +219,15 @@ class Monitor:
             feeders=feeders,
             round=settings.round_at(now_s),
             round_s=settings.round_s,
-            openadr=current_link([links[each.name] for each in replicas if each.name in links], now_s),
+            openadr=current_link([link_of[each.name] for each in replicas if each.name in link_of], now_s),
             timezone=settings.timezone,
-            since_s=value_of(notes[2], dict[str, float], {}),
-            pages={each.name: url for each in replicas if PAGE.fullmatch(url := pages.get(each.name, ""))},
-            is_charging_held=listed.holds_charging or bool(notes[3]),
+            since_s=value_of(since, dict[str, float], {}),
+            pages={each.name: url for each in replicas if PAGE.fullmatch(url := page_of.get(each.name, ""))},
+            is_charging_held=listed.holds_charging or bool(unreviewed),
             tariff_until_s=priced_until_s(tariffs),
             tariffs=tariffs,
             to_upgrade=self._detector.to_upgrade(each.name for each in listed.replicas),
         )
-        copies, lacking = await client.read(under(layout.COPIES), under(layout.LACKING))
         return with_alarms(
             with_fault_times(health),
             [*find_alarms(health, gap), *copy_alarms(replicas, fresh_notes(copies), lacking_in(lacking))],
@@ -232,20 +247,13 @@ class Monitor:
         return self._clients[url]
 
 
-async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], RecoveryMarker, int]:
-    """The settings, each feeder's size, the recovery marker, and the revision of the last change."""
-    keys = layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE
-    settings, sizes, gap, notice = await client.read(*map(Get, keys))
+async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], list[Item], list[Item]]:
+    """The settings, each feeder's size, and what was read of the recovery marker and the last notice."""
+    settings, sizes, gap, notice = await client.read(*_SETTINGS)
     refuse_if_half_restored(settings, gap)
     if not settings:
         raise StoreUnavailable("the cluster is still being founded")
-    revision = revision_of(notice)
-    return (
-        decode(settings[0].value, Settings),
-        decode(sizes[0].value, dict[str, int]),
-        marker_in(gap),
-        revision,
-    )
+    return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap, notice
 
 
 def _replica(name: str, status: Status | None) -> ReplicaHealth:

@@ -15,9 +15,9 @@ from lowmere.core.protocol.replica_list import ReplicaList
 from lowmere.core.protocol.signer import Digest, Position, Vote
 from lowmere.replica.monitoring.health import FeederHealth
 from lowmere.store import layout
-from lowmere.store.client import Client, Item
+from lowmere.store.client import Client, Get, Item
 from lowmere.store.copy_notes import COPY_S
-from lowmere.store.tables import Table, refresh
+from lowmere.store.tables import Table, reads_for, refresh
 from lowmere.store.votes import LOOK_S, VOTE_S
 
 MANY_VOTES = 5
@@ -68,6 +68,11 @@ class VoteWatch:
         self._digests = Table(layout.DIGESTS, lambda item: item)
         self._stored = Table(layout.VOTES, _settled_by, _name_of_vote)
         self._coming = Table(layout.COMING_VOTES, _settled_by, _name_of_vote)
+
+    @property
+    def likely_reads(self) -> list[Get]:
+        """What `read` reads if no vote is awaited."""
+        return reads_for(self._digests, self._stored, self._coming)
 
     async def read(
         self, client: Client, listed: ReplicaList, up: Collection[str], feeder_ids: Collection[str]
