@@ -29,6 +29,7 @@ from lowmere.replica.worker.process import Worker
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
 from lowmere.store.etcd.supervisor import Supervisor
+from lowmere.store.polling import keep_step_with_other_machines
 
 # A process is killed after so many looks without a heartbeat. Outcomes may wait for the signer or the copy,
 # and farms for a relay. Other replicas stand in for a worker and the API, whose work may just be long.
@@ -89,6 +90,7 @@ def run_replica(
 ) -> None:
     """Run a replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
+    keep_step_with_other_machines()
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
         asyncio.run(_replica(config, work, serve, sign, relay, copy))
 

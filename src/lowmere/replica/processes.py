@@ -18,6 +18,7 @@ import uvloop
 
 from lowmere.core.protocol.codec import NewerFormat
 from lowmere.runtime.logs import log_to_stderr
+from lowmere.store.polling import keep_step_with_other_machines
 
 log = logging.getLogger(__name__)
 
@@ -129,6 +130,7 @@ def _has_beaten(heartbeats: socket.socket) -> bool:
 def _main(child: Child, heartbeats: socket.socket) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     log_to_stderr(child.log_name)
+    keep_step_with_other_machines()
     with contextlib.suppress(OSError):
         Path("/proc/self/comm").write_text(child.title)
     try:

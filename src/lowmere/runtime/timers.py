@@ -8,9 +8,9 @@ from typing import NoReturn
 _EARLY = 0.01  # of a period, by which a timer may fire early
 
 
-def until_multiple_s(period_s: float) -> float:
-    """How long it is until the event loop's time is next a multiple of the period; 0 with no period."""
-    now_s = asyncio.get_running_loop().time()
+def until_multiple_s(period_s: float, lead_s: float = 0.0) -> float:
+    """How long it is until the event loop's time, plus `lead_s`, is next a multiple of the period, if any."""
+    now_s = asyncio.get_running_loop().time() + lead_s
     return period_s and period_s * math.ceil(now_s / period_s + _EARLY) - now_s
 
 

@@ -1,6 +1,7 @@
 """One read of the store that renews the signal's lease for all of a worker's feeders."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
@@ -8,10 +9,10 @@ from msgspec.structs import replace
 
 from lowmere.core.live.ledger import OVERLAP_S
 from lowmere.replica.ownership.clock_guard import ClockReading
-from lowmere.runtime.timers import sleep_to_multiple
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, RevisionIs, revision_of, under
 from lowmere.store.feeder_log import Fenced, persist
+from lowmere.store.polling import sleep_to_poll
 
 RENEW_S = 1.0
 LEASE_S = OVERLAP_S  # from asking for the proof; long enough to sit out an election in the store
@@ -34,6 +35,7 @@ class FenceReader:
 
     def __init__(self, client: Client) -> None:
         self._client = client
+        self.answered_s = -math.inf  # by the event loop's clock, when a read last got through
         self._next: asyncio.Task[dict[str, int]] | None = None  # It has yet to send its request.
         self._wait_s = 0.0  # the longest that any of its askers waits
         self._known: tuple[int, dict[str, int]] = (
@@ -63,7 +65,7 @@ class FenceReader:
 
     async def _keep_renewing(self) -> None:
         while True:
-            await sleep_to_multiple(RENEW_S)
+            await sleep_to_poll(RENEW_S)
             try:
                 await persist(self._renew)
             except Exception as error:
@@ -98,6 +100,7 @@ class FenceReader:
         wait_s, self._wait_s, self._next = self._wait_s, 0.0, None
         (moved, fences), gets = self._known, [Get(layout.MOVED), _OWNERS]
         result = await self._client.txn([RevisionIs(layout.MOVED, moved)], (), gets, wait_s)
+        self.answered_s = asyncio.get_running_loop().time()
         if not result.succeeded:
             marks, owners = result.items
             fences = {layout.feeder_of(each.key): each.revision for each in owners}

@@ -67,7 +67,7 @@ class Heartbeat(Struct, frozen=True):
     wall_s: float
     has_given_up: bool = False  # It hears of no quorum. On a slow disk its heartbeats may still be stored.
     resigned: dict[str, Resignation] = {}  # the feeders that it has lately been unable to serve
-    strays: tuple[Stray, ...] = ()  # since its last heartbeat
+    strays: tuple[Stray, ...] = ()  # since its last heartbeat but one
     is_slow: bool = False  # Its store answers, but late. It keeps its feeders meanwhile.
     gives_way: bool = False  # The replicas' clocks differ, and most farms' say that its own is wrong.
     lacks_witness: bool = False  # No other voter confirms its reads, so it can't run a round.

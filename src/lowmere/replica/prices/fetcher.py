@@ -36,11 +36,12 @@ from lowmere.store.client import (
     unchanged,
     under,
 )
+from lowmere.store.notices import keep_watching
 from lowmere.store.recovery_marker import marker_in
 
 log = logging.getLogger(__name__)
 
-LOOK_S = 5.0  # between looks at the store
+LOOK_S = 5.0  # between looks at the store, while any tariff follows a market
 RETRY_S = 300.0  # between one replica's requests to a market that lacks prices
 REFRESH_S = 3600.0  # and to one that has them
 PATIENCE_S = 120.0  # for a source's answer
@@ -51,11 +52,17 @@ HIGHEST_PRICE = 1e6
 
 async def fetch_prices(config: ReplicaConfig, client: Client, clock: Clock) -> None:
     """Fetch prices as they are needed, until cancelled."""
-    fetcher = PriceFetcher(client, clock, config.member.name)
-    while True:
-        with contextlib.suppress(StoreUnavailable, Malformed):
-            await fetcher.look()
-        await asyncio.sleep(LOOK_S)
+    fetcher, has_news = PriceFetcher(client, clock, config.member.name), asyncio.Event()
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(keep_watching(client, under(layout.TARIFF_TERMS), lambda _: has_news.set()))
+        while True:
+            has_news.clear()
+            with contextlib.suppress(StoreUnavailable, Malformed):
+                await fetcher.look()
+            await asyncio.sleep(LOOK_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0 if fetcher.follows_a_market else RETRY_S):
+                    await has_news.wait()
 
 
 class PriceFetcher:
@@ -64,11 +71,14 @@ class PriceFetcher:
     def __init__(self, client: Client, clock: Clock, replica: str) -> None:
         self._client, self._clock, self._replica = client, clock, replica
         self._asked_s: dict[str, float] = {}  # by market, on the monotonic clock
+        self.follows_a_market = True  # unless the last look found that no tariff does
 
     async def look(self) -> None:
         """Fetch each market whose turn has come: sooner if it lacks a price in the next WANTED intervals."""
+        self.follows_a_market = True
         (stored,) = await self._client.read(under(layout.TARIFF_TERMS))
-        followed = (each.day_ahead for each in terms_in(stored).values())
+        followed = [each.day_ahead for each in terms_in(stored).values()]
+        self.follows_a_market = any(followed)
         due = {each.market: each for each in followed if each and self._unasked_s(each.market) >= RETRY_S}
         if not due:
             return

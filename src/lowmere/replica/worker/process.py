@@ -60,11 +60,13 @@ from lowmere.store.client import Client, Item, StoreUnavailable, under
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.feeder_log import Fenced
 from lowmere.store.notices import Notices, keep_watching
+from lowmere.store.polling import until_poll_s
 from lowmere.store.recovery_marker import mark_recovery
 from lowmere.store.upgrade import mark_upgraded
 
 log = logging.getLogger(__name__)
 
+LEAST_REST = 0.9  # of a beat, between turns. All workers drift into step, so the store syncs once for many.
 GATHER_S = 0.02  # after news of a lost worker, for that of its siblings
 
 
@@ -93,7 +95,7 @@ class Worker:
         self._fences = FenceReader(self._client)
         self._notices, self._is_stopping = Notices(self._take_changes), False
         self._deals, self._tick_groups, self._looks = DealWindow(), TickGroups(), SharedTimer(LOOK_S)
-        self._witness_check = WitnessCheck(self._client)
+        self._witness_check = WitnessCheck(self._client, self._fences)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
         self._view: ClusterView | None = None
@@ -159,11 +161,12 @@ class Worker:
 
     async def _until_next_turn(self) -> None:
         """A lost worker brings it forward, but seldom, since others are judged by how many turns pass."""
+        rest_s = max(until_poll_s(self._timings.beat_s), LEAST_REST * self._timings.beat_s)
         if self._turns < self._hastened_turn + DEAD_AFTER_BEATS:
-            await asyncio.sleep(self._timings.beat_s)
+            await asyncio.sleep(rest_s)
             return
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._timings.beat_s):
+            async with asyncio.timeout(rest_s):
                 await self._is_urgent.wait()
                 await asyncio.sleep(GATHER_S)
                 self._hastened_turn = self._turns

@@ -32,6 +32,7 @@ class Resignations:
         self._clock = clock
         self._reach: WeakKeyDictionary[Owner, Reach] = WeakKeyDictionary()
         self._strays: dict[str, Stray] = {}  # for the next heartbeat
+        self._told: dict[str, Stray] = {}  # in the last
         self._suspects_s: dict[str, float] = {}  # by farm: the uptime until which it is turned away
 
     async def run_owner(self, owner: Owner, settings: Settings) -> bool:
@@ -61,9 +62,12 @@ class Resignations:
             self._strays[stray.site_id] = stray
 
     def take_strays(self) -> tuple[Stray, ...]:
-        """The farms that were sent away since the last call."""
-        strays, self._strays = tuple(self._strays.values()), {}
-        return strays
+        """The farms that were sent away since the call before last.
+
+        Workers beat together, so an owner may read every other heartbeat just before it is stored.
+        """
+        strays, self._told, self._strays = self._strays | self._told, self._strays, {}
+        return tuple(strays.values())[:MOST_STRAYS]
 
     def review(self, view: ClusterView, owners: list[Owner]) -> None:
         """Resign the feeders that more farms could reach elsewhere, and forget what is old or disproved."""

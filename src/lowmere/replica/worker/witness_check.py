@@ -4,6 +4,7 @@ import asyncio
 import logging
 from typing import NoReturn
 
+from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.ownership.heartbeat import DEAD_AFTER_BEATS
 from lowmere.store import layout
 from lowmere.store.client import Client, Get
@@ -17,10 +18,10 @@ FAILING_AFTER_BEATS = 4 * DEAD_AFTER_BEATS
 
 
 class WitnessCheck:
-    """Reads as an owner does, now and then, and counts the heartbeats that overtake the read."""
+    """Reads as an owner does, if none has lately, and counts the heartbeats that overtake the read."""
 
-    def __init__(self, client: Client) -> None:
-        self._client = client
+    def __init__(self, client: Client, fences: FenceReader) -> None:
+        self._client, self._fences = client, fences
         self._beats: int | None = None  # since the read began; None between reads
 
     @property
@@ -42,6 +43,8 @@ class WitnessCheck:
         """Read until cancelled."""
         while True:
             await asyncio.sleep(READ_EVERY_S)
+            while (left_s := self._fences.answered_s + READ_EVERY_S - asyncio.get_running_loop().time()) > 0:
+                await asyncio.sleep(max(left_s, 0.01))
             self._beats = 0
             await persist(lambda wait_s: self._client.txn((), [Get(layout.NOTICE)], (), wait_s))
             if self.is_failing:

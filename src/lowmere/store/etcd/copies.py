@@ -50,9 +50,9 @@ class Comparison(Struct, frozen=True):
 
 async def are_in_step(admins: Mapping[str, Admin]) -> bool:
     """Whether the members that answer count as many revisions. One that has diverged does not."""
-    first = await _answers({name: admin.revision() for name, admin in admins.items()})
+    first = await _answers({name: admin.progress() for name, admin in admins.items()})  # with no quorum
     second = await _answers({name: admins[name].revision() for name in first})
-    return min(second.values()) >= max(first.values())
+    return min(second.values()) >= max(each.header.revision for each in first.values())
 
 
 async def compare(admins: Mapping[str, Admin]) -> Comparison:

@@ -17,6 +17,7 @@ from typing import NoReturn
 from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
 from lowmere.store.etcd.config import MemberConfig, SetupError
 from lowmere.store.etcd.disk import MemberDisk
+from lowmere.store.polling import sleep_to_poll
 
 OLDEST_PATCH, ADVISED_PATCH = 28, 37  # of 3.5; scripts/install-etcd has the same rules
 LOOK_S, FROZEN_LOOKS = 1.0, 45  # It counts looks, so a pause of the whole machine kills nothing.
@@ -144,7 +145,7 @@ async def kill_when_frozen(running: Callable[[], Etcd | None]) -> NoReturn:
     """
     last, looks = None, 0
     while True:
-        await asyncio.sleep(LOOK_S)
+        await sleep_to_poll(LOOK_S)
         ticks = etcd.cpu_ticks() if (etcd := running()) else None
         last, looks = ticks, looks + 1 if ticks == last and ticks is not None else 0
         if etcd and looks == FROZEN_LOOKS:

@@ -28,6 +28,7 @@ from lowmere.store.etcd.recovery import SupervisorCommand
 from lowmere.store.etcd.snapshot_copy import send_database, send_snapshot
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.wal_records import Damaged
+from lowmere.store.polling import sleep_to_poll
 from lowmere.store.segments import DIGEST, SegmentFolder
 
 SPREAD_S = 1.0
@@ -97,7 +98,7 @@ class ListedKeys:
                 others = [peer for peer in peers() if peer.name != self._config.name]
                 await link.survey(others, self._config.cluster_id)
                 self.has_asked = True
-            await asyncio.sleep(SPREAD_S)
+            await sleep_to_poll(SPREAD_S)
 
 
 async def serve(

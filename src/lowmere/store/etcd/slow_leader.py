@@ -14,6 +14,7 @@ from typing import NoReturn
 from lowmere.store.client import BadRequest, StoreUnavailable
 from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.membership import Admin, Syncs
+from lowmere.store.polling import sleep_to_poll
 
 logger = logging.getLogger(__name__)
 
@@ -56,12 +57,15 @@ class SyncComparison:
         )
 
 
-async def pass_on_a_slow_lead(config: MemberConfig, admin: Callable[[str], Admin]) -> NoReturn:
+async def pass_on_a_slow_lead(
+    config: MemberConfig, admin: Callable[[str], Admin], is_leader: Callable[[], bool]
+) -> NoReturn:
     """Watches this replica's member whenever it leads, until cancelled. `admin` gives a replica's member."""
     while True:
-        await asyncio.sleep(LOOK_S)
+        await sleep_to_poll(LOOK_S)
         try:
-            await _watch_while_leading(config, admin)
+            if is_leader():
+                await _watch_while_leading(config, admin)
         except (StoreUnavailable, BadRequest, OSError) as error:
             logger.debug("%s: its syncs were not compared: %s", config.name, error)
 
@@ -79,7 +83,7 @@ async def _watch_while_leading(config: MemberConfig, admin: Callable[[str], Admi
             logger.warning(message, config.name, names[successor])
             await own.hand_over(successor)
             return
-        await asyncio.sleep(LOOK_S)
+        await sleep_to_poll(LOOK_S)
 
 
 async def _read_syncs(names: Mapping[int, str], admin: Callable[[str], Admin]) -> dict[int, Syncs]:

@@ -21,6 +21,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from lowmere.store.etcd.connections import MAX_ANONYMOUS
+from lowmere.store.polling import sleep_to_poll
 
 logger = logging.getLogger(__name__)
 
@@ -55,12 +56,12 @@ async def limit_sockets(
     pid: Callable[[], int | None], peer_port: int, replicas: Callable[[], Collection[str]]
 ) -> None:
     """Applies the limits to whichever etcd is running, until cancelled. `replicas` gives their addresses."""
-    last_failure = ""
+    last_failure, limiter = "", _Limiter(peer_port)
     while True:
         closed = 0
         try:
             if running := pid():
-                closed = await asyncio.to_thread(_limit_process, running, peer_port, replicas())
+                closed = await asyncio.to_thread(limiter.limit, running, replicas())
         except (ProcessLookupError, FileNotFoundError):  # It has just ended.
             pass
         except OSError as error:
@@ -70,19 +71,47 @@ async def limit_sockets(
                     "process pidfd_getfd, or open those ports only to the other replicas",
                     error,
                 )
-        await asyncio.sleep(FLOODED_LOOK_S if closed else LOOK_S)
+        await (asyncio.sleep(FLOODED_LOOK_S) if closed else sleep_to_poll(LOOK_S))
 
 
-def _limit_process(pid: int, peer_port: int, replicas: Collection[str]) -> int:
-    with contextlib.ExitStack() as stack:
-        ports, connected = set(), []
-        for copy in map(stack.enter_context, _copies(pid)):
-            if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
-                ports.add(copy.getsockname()[1])
-                copy.close()  # at once, or it could keep the port from the next etcd
-            else:
-                connected.append(copy)
-        return apply_limits(connected, peer_port, ports - {peer_port}, replicas)
+class _Limiter:
+    """Applies the limits, unless etcd has just the sockets that needed nothing more at the last look."""
+
+    def __init__(self, peer_port: int) -> None:
+        self._peer_port = peer_port
+        self._settled: object = None
+
+    def limit(self, pid: int, replicas: Collection[str]) -> int:
+        """How many connections it closed."""
+        if (found := (pid, replicas, _open_files(pid))) == self._settled:
+            return 0
+        with contextlib.ExitStack() as stack:
+            ports, others = set(), []
+            for copy in map(stack.enter_context, _copies(pid)):
+                if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    ports.add(copy.getsockname()[1])
+                    copy.close()  # at once, or it could keep the port from the next etcd
+                else:
+                    others.append(copy)
+            are_connected = all(map(_is_connected, others))  # One that is dialling gets its timeout later.
+            closed = apply_limits(others, self._peer_port, ports - {self._peer_port}, replicas)
+        self._settled = found if are_connected and not closed else None
+        return closed
+
+
+def _open_files(pid: int) -> set[str]:
+    """What a process has open. Each socket is named by its inode."""
+    folder, names = f"/proc/{pid}/fd/", set()
+    for number in os.listdir(folder):  # noqa: PTH208
+        with contextlib.suppress(FileNotFoundError):  # It has just been closed.
+            names.add(os.readlink(folder + number))  # noqa: PTH115
+    return names
+
+
+def _is_connected(copy: socket.socket) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(copy.getpeername())
+    return False
 
 
 def apply_limits(

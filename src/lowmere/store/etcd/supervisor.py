@@ -38,6 +38,7 @@ from lowmere.store.etcd.start_policy import Observation, awaited_by_best_log, bl
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.etcd.steps import Action, NextStep
 from lowmere.store.etcd.wal_records import Damaged
+from lowmere.store.polling import sleep_to_poll, until_poll_s
 from lowmere.store.segments import SegmentFolder
 
 logger = logging.getLogger(__name__)
@@ -103,7 +104,8 @@ class Supervisor:
             stack.callback((upkeep := asyncio.create_task(own.upkeep.run(link))).cancel)
             stack.callback(asyncio.create_task(self._teach(link)).cancel)
             stack.callback(asyncio.create_task(kill_when_frozen(lambda: own.etcd)).cancel)
-            stack.callback(asyncio.create_task(pass_on_a_slow_lead(config, own.admin)).cancel)
+            slow_lead = pass_on_a_slow_lead(config, own.admin, lambda: own.status.is_leader)
+            stack.callback(asyncio.create_task(slow_lead).cancel)
             stack.callback(asyncio.create_task(own.keys.spread(link, lambda: own.member_list.peers)).cancel)
             limits = limit_sockets(lambda: own.status.etcd_pid, config.peer_port, own.keys.addresses)
             stack.callback(asyncio.create_task(limits).cancel)
@@ -130,7 +132,7 @@ class Supervisor:
         while True:
             if self._own.member_list.number > 0:
                 await link.announce(self._own.member_list, but=self._config.name)
-            await asyncio.sleep(TEACH_S)
+            await sleep_to_poll(TEACH_S)
 
     async def _turn(self, link: SupervisorClient) -> float:
         own = self._own
@@ -156,7 +158,7 @@ class Supervisor:
             step = decide(seen)
             own.say(step.sentence + quota.FULL * seen.me.is_full + own.disk.note_on_damaged_copies())
             if step.action is Action.WAIT:
-                return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
+                return until_poll_s(VOTING_TURN_S) if seen.me.state == "voting" else WAITING_TURN_S
             await self._act(step, seen, link)
         except (StoreUnavailable, BadRequest, Malformed) as error:
             own.say(f"Trying again after an error: {error}.")

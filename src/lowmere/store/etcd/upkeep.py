@@ -1,6 +1,5 @@
 """What a supervisor does for its member's copy of the store, beside its turns."""
 
-import asyncio
 import itertools
 import logging
 import time
@@ -13,6 +12,7 @@ from lowmere.store.etcd.config import MemberConfig
 from lowmere.store.etcd.disk import MemberDisk
 from lowmere.store.etcd.membership import Admin, Membership
 from lowmere.store.etcd.status import Status, SupervisorClient
+from lowmere.store.polling import sleep_to_poll
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +39,7 @@ class Upkeep:
         self._differs_since = 0  # the revision at which it was first seen to differ from another
         self._compared_s, self._compared_revision = time.monotonic(), 0
         self._turns = itertools.count(1)
+        self._leader = ""  # as of the last survey
 
     def forget(self) -> None:
         """Notes that the member has stopped."""
@@ -57,20 +58,32 @@ class Upkeep:
                     await self._compare(me, link)
             except (StoreUnavailable, BadRequest, OSError) as error:
                 logger.debug("%s: its copy was not looked after: %s", me.name, error)
-            await asyncio.sleep(TURN_S)
+            await sleep_to_poll(TURN_S)
 
     async def _is_due(self, me: Status, link: SupervisorClient) -> bool:
         assert me.member_list
         if len(peers := me.member_list.peers) == 1:
             return False
+        stands_in = next(self._turns) % FOLLOWER_TURNS == 0
+        if not stands_in and await self._is_left_to_the_leader(me, link):
+            return False
         others = (await link.survey((peer for peer in peers if peer.name != me.name), me.cluster_id)).values()
+        self._leader = next((each.name for each in others if each.is_leader), "")
         if self._differs_since or any(each.checked_revision > self._compared_revision for each in others):
             return True  # We have seen a difference, or another has.
         hurry = HURRY if any(each.state == "catching_up" for each in others) else 1
-        if hurry == 1 and any(each.is_leader for each in others) and next(self._turns) % FOLLOWER_TURNS:
+        if hurry == 1 and self._leader and not stands_in:
             return False
         is_time = (time.monotonic() - self._compared_s) * HASHED_BYTES_PER_S * hurry >= me.size_bytes
         return is_time or not await copies.are_in_step({peer.name: self._admin(peer.name) for peer in peers})
+
+    async def _is_left_to_the_leader(self, me: Status, link: SupervisorClient) -> bool:
+        """Whether another replica still leads, and neither it nor we have seen a difference."""
+        assert me.member_list
+        if self._differs_since or not (peer := me.member_list.named(self._leader)):
+            return False
+        leader = (await link.survey([peer], me.cluster_id)).get(peer.name)
+        return bool(leader and leader.is_leader and leader.checked_revision <= self._compared_revision)
 
     async def _compare(self, me: Status, link: SupervisorClient) -> None:
         member_list = self._status().member_list
