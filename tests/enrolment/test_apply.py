@@ -32,6 +32,7 @@ from lowmere.store.audit import read_changes
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, read_register
 from lowmere.store.feeder_log import overrides_in
+from tests.open_bugs import still_open
 from tests.protocol.world import SETTINGS
 from tests.schedules.etcd import Etcd
 
@@ -197,6 +198,19 @@ def test_only_the_folder_that_began_a_wait_for_lower_shares_gives_it_up(coop_of,
     sites.write_text(rows)
     apply(coop, mine)
     assert not coop.register("north").asked_kw
+
+
+@still_open("a feeder that differs at all is sent whole, with the shares that were exported")
+def test_a_colleagues_apply_of_another_change_to_the_feeder_ends_no_wait_for_lower_shares(coop_of, tmp_path):
+    coop = coop_of(NORTH)
+    export(coop, mine := tmp_path / "mine")
+    rows = (sites := mine / "sites.csv").read_text()
+    sites.write_text(rows.replace("a,north,50", "a,north,40").replace("b,north,50", "b,north,60"))
+    apply(coop, mine)
+    export(coop, theirs := tmp_path / "theirs")
+    (path := theirs / "feeders.csv").write_text(path.read_text().replace("north,100", "north,120"))
+    apply(coop, theirs, consent=True)
+    assert coop.register("north").asked_kw
 
 
 @pytest.mark.parametrize("site_id", ["'=y", "''-y", "'y", "=y"])

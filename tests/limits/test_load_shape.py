@@ -12,6 +12,7 @@ from lowmere.core.limits.state import dump_state, load_state
 from lowmere.core.protocol.caps import TemporaryCap
 from tests.limits.coop import CAP_KW, FEEDER, START, Coop, changed
 from tests.limits.trees import TreeCoop, with_tree
+from tests.open_bugs import still_open
 
 ONE = 3
 BUSY = np.isin(np.arange(DAY), [3, 9, 20, 21, 40, 45, 50, 70, 77, 90])
@@ -123,3 +124,13 @@ def test_a_farm_that_joins_brings_no_discharge_to_hours_that_are_under_the_cap(p
     demand_kw[ONE] = 390.0 * (slots == 2)
     limit = Coop(SMALL, demand_kw).run(away=[ONE]).run(hours=2).limit
     assert np.flatnonzero(unpack(limit.required_discharge)).tolist() == [8] * is_over
+
+
+@still_open("the kept shape is raised for four hours at a time, so that it shows no one farm's day")
+def test_a_farm_that_joins_brings_no_discharge_to_a_quarter_hour_beside_a_true_overload():
+    demand_kw = np.full((20, WEEK + 9 * DAY), 20.0)
+    slots = np.arange(demand_kw.shape[1]) % DAY
+    demand_kw[:, slots == 8], demand_kw[:, slots == 12] = 220.0, 200.0
+    demand_kw[ONE] = 390.0 * (slots == 2)
+    limit = Coop(SMALL, demand_kw).run(away=[ONE]).run(hours=2).limit
+    assert np.flatnonzero(unpack(limit.required_discharge)).tolist() == [8]

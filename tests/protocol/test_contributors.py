@@ -11,6 +11,7 @@ from lowmere.core.protocol.farm import local
 from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
 from tests.limits.coop import CAP_KW, FEEDER, Coop, changed, steady_kw
 from tests.limits.trees import with_tree
+from tests.open_bugs import still_open
 from tests.protocol.world import World
 
 LIVE = LocalUpdate(INITIAL_PARAMETERS, 0.0, 0.0, b"")
@@ -63,3 +64,8 @@ def test_bids_by_the_listing_are_the_same_for_equal_batteries_and_share_out_the_
     coop._bids = lambda row, _: local.listed_bids(coop.farms[row], coop.now, coop.active(row))
     assert 0.9 * CAP_KW < coop.run().awarded_draw_kw() <= CAP_KW
     assert len({bids.kw for bids in coop.bids.values()}) == 1
+
+
+@still_open("savings are asked of all sections or of none")
+def test_a_section_with_one_live_battery_does_not_withhold_the_saving_of_the_others():
+    assert len(savers(TREE, updates(range(21)))) == 20

@@ -29,6 +29,7 @@ from lowmere.lab.run.store_records import OperatorAction
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.store.audit import AuditEntry
 from lowmere.store.audit_kind import AuditKind
+from tests.open_bugs import still_open
 from tests.report.test_commands import lowmere
 
 FLEET = generate(12, days=8, meter=True)
@@ -65,6 +66,14 @@ def action(round: int, kind: AuditKind, cap_kw: float, start: int = 0, end: int 
 
 def caps_kw(*actions: OperatorAction) -> list[float]:
     return Accounting(with_operated_caps(FLEET, actions), 16).cap_kw[0].tolist()
+
+
+@still_open("the audit entry of such a load names no one feeder")
+def test_a_cap_that_was_loaded_for_several_feeders_at_once_holds_too():
+    alone = action(1, AuditKind.CAP, 50, 2, 6)
+    words = f"{alone.change.what}; {alone.change.what.replace(FEEDER.feeder_id, 'another')}"
+    several = OperatorAction(AuditEntry(0.0, "operator", words, AuditKind.CAP, "", 50), 1, (), {})
+    assert caps_kw(several) == caps_kw(alone)
 
 
 def test_an_operators_cap_holds_from_its_start_until_its_end_or_its_cancellation():

@@ -140,10 +140,8 @@ class FeederLoop:
         """Measure on, until the next round, each branch's export whose record the last owner left open."""
         recorded, timed = self.state.intervals, self._timed_exports
         for name in self._feeder.tree.summed:
-            if (
-                name not in timed
-                and max(recorded.get(constraint_name(EXPORT, name), ()), default=0) >= now - 1
-            ):
+            last = max(recorded.get(constraint_name(EXPORT, name), ()), default=0)
+            if name not in timed and last >= now - 1:
                 self._timed_exports = self._timed_exports | {name: now + 1 - INTERVALS_PER_HOUR}
         if self._caps and self._timed_exports != timed:
             self._follow_roster(self._feeder, self._feeder)
