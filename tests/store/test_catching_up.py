@@ -40,7 +40,13 @@ from lowmere.store.client import Delete, Get, Put, StoreUnavailable
 from lowmere.store.copy_notes import CopyNote, NoteWriter
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.feeder_log import Tip, withdraw_future_rounds
-from lowmere.store.recovery_marker import HalfRestored, marker_in, refuse_if_half_restored
+from lowmere.store.recovery_marker import (
+    HalfRestored,
+    RecoveryMarker,
+    marker_in,
+    new_restore_id,
+    refuse_if_half_restored,
+)
 from lowmere.store.restore import restore
 from tests.coordinator.pipes import settle
 from tests.coordinator.test_proof import draw
@@ -361,6 +367,24 @@ async def pass_the_gate(monkeypatch, config: ReplicaConfig, store: Etcd, report=
     monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr(start_gate, "Client", lambda *_: store)
     await asyncio.wait_for(start_gate.pass_gate(config, CLOCK, report), 20)
+
+
+@pytest.mark.parametrize("found", ["whole", "older", "half restored"])
+async def test_a_replica_compares_at_once_but_restores_only_in_its_turn(tmp_path, monkeypatch, found):
+    config, call = with_copies(tmp_path, 3)[1], await founded()
+    image, said, others = copy.deepcopy(call.client), [], {"a": start_gate.COMPARING, "b": ""}
+    await revoke_farm(call, "farm-0")
+    await OutsideCopy(config, call.client, CLOCK).catch_up()
+    store = image if found == "older" else call.client
+    if found == "half restored":
+        store.put(layout.GAP, encode(RecoveryMarker(restore_id=new_restore_id("a"))))
+    before = dict(store.items)
+    passing = asyncio.create_task(pass_the_gate(monkeypatch, config, store, said.append, others))
+    await asyncio.sleep(10)
+    assert ("" in said, store.items, passing.done()) == (found == "whole", before, False)
+    others["a"] = ""
+    await passing
+    assert await state_of(store) == await state_of(call.client)
 
 
 @pytest.mark.parametrize("ending", ["its share is mounted", "another replica compares"])

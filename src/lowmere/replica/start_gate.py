@@ -5,6 +5,9 @@ compares the store with its copy, and restores what the store has lost. A change
 the replica that confirmed it, so each also waits for the others that are still comparing. So does the API of
 a replica with no copy, since a change to the old store would make the loss permanent.
 
+All compare at once, which is enough after an ordinary restart. One that finds something to restore waits for
+those whose names come first, and compares again, so that no two restore together.
+
 A named copy that can't be read is not skipped: the replica waits for it, or until another has compared.
 """
 
@@ -44,7 +47,7 @@ from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.etcd.status import Status, SupervisorClient
 from lowmere.store.follower import StoreFollower
 from lowmere.store.pages import DEADLINE_S
-from lowmere.store.recovery_marker import marker_in
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.restore import restore
 
 log = logging.getLogger(__name__)
@@ -75,15 +78,23 @@ async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str],
             found = await link.survey(current_peers(member), member.cluster_id)
             return any(not each.copy_doubt for name, each in found.items() if name != member.name)
 
+        is_in_turn = all(member.name <= each.name for each in current_peers(member))
+
+        def goes_first(name: str) -> bool:
+            return is_in_turn and name < member.name
+
         while True:
-            voter = await _voter_after(member, link, lambda name: name < member.name)
+            voter = await _voter_after(member, link, goes_first)
             doubt, lead_s = "", agreed_lead_s(link.clock_leads_s, member.name)
             if later := with_later_copy(config):
-                doubt = await _try_once(later, clock, lead_s, voter, is_vouched_for)
+                doubt = await _try_once(later, clock, lead_s, voter, is_vouched_for, is_in_turn)
                 if doubt not in ("", COMPARING) and await asyncio.to_thread(_starts_afresh, config):
                     doubt = ""
-            if not (doubt := doubt or await _try_once(config, clock, lead_s, voter, is_vouched_for)):
+            if not (
+                doubt := doubt or await _try_once(config, clock, lead_s, voter, is_vouched_for, is_in_turn)
+            ):
                 break
+            is_in_turn = True
             if doubt not in (told, COMPARING):
                 log.error("%s", told := doubt)
             report(doubt)
@@ -133,18 +144,38 @@ def agreed_lead_s(leads_s: Mapping[str, float], own_name: str) -> float:
 
 
 async def catch_up(
-    config: ReplicaConfig, client: Client, clock: Clock, recovery_epoch: int, lead_s: float = 0.0
+    config: ReplicaConfig,
+    client: Client,
+    clock: Clock,
+    recovery_epoch: int,
+    lead_s: float = 0.0,
+    is_in_turn: bool = True,
 ) -> None:
-    """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it."""
+    """Restores what the store has lost. Raises OSError or UserError if the copy can't vouch for it.
+
+    Unless it `is_in_turn`, it raises Unavailable rather than restore, or judge a half-restored store.
+    """
+
+    def require_turn() -> None:
+        if not is_in_turn:
+            raise Unavailable("other replicas may be restoring their copies")
+
     assert config.outside_copy
     name, path = config.member.name, Path(config.outside_copy)
     if recovery_epoch > 0 and await _awaits_a_restore(client, name):
+        require_turn()
         return  # The operator has chosen a backup, so the copy need not even be in reach.
     if not (copy := await _read_unless_it_hangs(config)):
         return
     gap = marker_in(*(await client.txn((), [Get(layout.GAP)], deadline_s=DEADLINE_S)).items)
     with contextlib.closing(StoreFollower(client, with_coming_votes=True)) as store:  # It has not lost those.
         await store.advance()
+    if (
+        gap.is_restoring
+        or layout.SETTINGS not in store.values
+        or (store.gap and decode(store.gap, RecoveryMarker) != gap)
+    ):
+        require_turn()
     source = (history := History(config)).source()
     live, saved = await compared(store.values, copy.values, source)
     if gap.caught_up_by != name:
@@ -159,6 +190,7 @@ async def catch_up(
             return  # The store is the later one. Rounds that it lacks may have been withdrawn.
         if not (has_lost(live, saved) or may_repeat_a_round(live, saved, gap.first_round)):
             return
+    require_turn()
     if is_behind(live, saved):
         _take_replica_list(config, copy)
     log.warning("the store is older than %s, which is being restored", path)
@@ -183,6 +215,7 @@ async def _try_once(
     lead_s: float,
     voter: Status,
     is_vouched_for: Callable[[], Awaitable[bool]],
+    is_in_turn: bool,
 ) -> str:
     """Why the store may still lack something that this replica's copy holds; empty if it can't."""
     member, peers = config.member, current_peers(config.member)
@@ -191,7 +224,7 @@ async def _try_once(
         return COMPARING
     client = Client(urls[voter.name], member.tls.client(), member.deadline_s, config.replica_list_cache())
     try:
-        await catch_up(config, client, clock, voter.recovery_epoch, lead_s)
+        await catch_up(config, client, clock, voter.recovery_epoch, lead_s, is_in_turn)
     except (StoreUnavailable, Unavailable):
         return COMPARING
     except Exception as error:  # of the storage, or of whatever a thief has stored
