@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from lowmere.replica.config import ReplicaConfig
 from lowmere.runtime.config import BadConfig
 from lowmere.runtime.files import write_atomically
-from lowmere.store.backup import Backup, read_file, unpack
+from lowmere.runtime.threads import DaemonThreads
+from lowmere.store.backup import Backup, OnBlock, read_file, unpack
 from lowmere.store.client import Client
 from lowmere.store.copy_notes import until_confirmable
 from lowmere.store.etcd.config import MemberConfig
@@ -19,6 +20,8 @@ from lowmere.store.etcd.member_list import current_peers
 from lowmere.store.restore import check_cluster
 
 log = logging.getLogger(__name__)
+
+RESOLVE_S = 5.0  # for the links in the copy's path to be followed
 
 
 def is_spare(config: ReplicaConfig) -> bool:
@@ -55,7 +58,7 @@ def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
     """
     is_alone = len(current_peers(config.member)) == 1
     if config.outside_copy:
-        if is_alone and Path(config.outside_copy).resolve().is_relative_to(Path(config.signing_key).parent):
+        if is_alone and _is_inside(Path(config.outside_copy), Path(config.signing_key).parent):
             raise BadConfig(
                 f"`outside_copy`: {config.outside_copy} is in the replica's own folder, and would be rolled "
                 "back with it; choose storage that outlives this machine"
@@ -76,6 +79,13 @@ def with_a_witness(config: ReplicaConfig) -> ReplicaConfig:
     return config
 
 
+def _is_inside(path: Path, folder: Path) -> bool:
+    """A path whose storage hangs is not, since the folder's answers. The start gate then tells of that."""
+    with contextlib.suppress(TimeoutError):
+        return DaemonThreads().submit(path.resolve).result(RESOLVE_S).is_relative_to(folder)
+    return False
+
+
 def with_later_copy(config: ReplicaConfig) -> ReplicaConfig | None:
     """The config with the copy that was last written, if the replica's folder is too old to name that one."""
     with contextlib.suppress(OSError):
@@ -86,7 +96,7 @@ def with_later_copy(config: ReplicaConfig) -> ReplicaConfig | None:
     return None
 
 
-def read_copy(config: ReplicaConfig) -> Backup | None:
+def read_copy(config: ReplicaConfig, on_block: OnBlock = lambda _: None) -> Backup | None:
     """The copy; None if none was written there yet. Raises OSError, or UserError if it is no good.
 
     A bare mount point is a folder too, and a new machine has no mark that a copy was ever written there.
@@ -96,7 +106,7 @@ def read_copy(config: ReplicaConfig) -> Backup | None:
     try:
         if not path.stat().st_size and path.is_file() and not _is_marked(mark, path):
             return None
-        data = read_file(path)
+        data = read_file(path, on_block)
     except FileNotFoundError:
         if _is_marked(mark, path):
             raise OSError(

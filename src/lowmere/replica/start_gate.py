@@ -59,7 +59,7 @@ LOOK_S = 0.1  # between surveys of the replicas
 # How long there must have been a quorum, before another replica is passed over as a silent one is.
 NO_QUORUM_S, COMPARING_S = 10.0, 90.0
 RETRY_S = 1.0
-STORAGE_S = 20.0  # for the copy's storage to be mounted and read, where other replicas wait for this one
+STORAGE_S = 20.0  # for the copy's storage to be mounted, and then to give each block
 
 
 async def pass_gate(config: ReplicaConfig, clock: Clock, report: Callable[[str], None]) -> None:
@@ -239,12 +239,22 @@ async def _try_once(
 
 
 async def _read_unless_it_hangs(config: ReplicaConfig) -> Backup | None:
-    """Raises TimeoutError if a share hangs while others wait for us."""
-    limit_s = STORAGE_S if len(current_peers(config.member)) > 1 else None
+    """Raises TimeoutError if its storage gives nothing for STORAGE_S. One that is only slow is awaited."""
+    due_s = time.monotonic() + STORAGE_S
+
+    def on_block(has_more: bool) -> None:
+        nonlocal due_s
+        due_s = time.monotonic() + STORAGE_S if has_more else math.inf
+
+    reading = asyncio.ensure_future(in_daemon_thread(read_copy, config, on_block))
     try:
-        return await asyncio.wait_for(in_daemon_thread(read_copy, config), limit_s)
-    except TimeoutError:
-        raise TimeoutError("its storage did not answer in time") from None
+        while not reading.done() and (left_s := due_s - time.monotonic()) > 0:
+            await asyncio.wait([reading], timeout=min(left_s, STORAGE_S))
+        if not reading.done():
+            raise TimeoutError("its storage did not answer in time")
+        return reading.result()
+    finally:
+        reading.cancel()
 
 
 def _starts_afresh(config: ReplicaConfig) -> bool:

@@ -11,10 +11,11 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class _DaemonThreads(Executor):
+class DaemonThreads(Executor):
     """Runs each call in a thread of its own, so one that hangs holds up neither others nor the exit."""
 
     def submit(self, call: Callable[P, T], /, *arguments: P.args, **options: P.kwargs) -> Future[T]:
+        """Starts the call."""
         result: Future[T] = Future()
         result.set_running_or_notify_cancel()
 
@@ -31,5 +32,5 @@ class _DaemonThreads(Executor):
 async def in_daemon_thread(call: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
     """As `asyncio.to_thread`, but a call that hangs holds up neither other calls nor the program's exit."""
     return await asyncio.get_running_loop().run_in_executor(
-        _DaemonThreads(), partial(call, *arguments, **options)
+        DaemonThreads(), partial(call, *arguments, **options)
     )

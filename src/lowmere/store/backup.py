@@ -6,6 +6,7 @@ An outside copy is a backup too: a `record_log` of one, and then of each batch o
 import asyncio
 import contextlib
 import hashlib
+import io
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -33,6 +34,9 @@ HISTORY = (layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS, layo
 _ENDINGS = layout.HEADS, layout.VOTES
 _PAST = layout.UNSIGNED, layout.EVIDENCE, layout.VERSIONS, layout.DRAWS
 AGAIN_S = 0.25  # before it is read again, for signatures that were on their way
+BLOCK_BYTES = 2**20
+
+OnBlock = Callable[[bool], None]  # is called as a file is read, with whether more is to come
 
 
 class Backup(Struct, frozen=True):
@@ -75,13 +79,13 @@ def save(file: Path, backup: Backup) -> None:
         opened.write(pack(backup))
 
 
-def read_file(file: Path) -> bytes:
+def read_file(file: Path, on_block: OnBlock = lambda _: None) -> bytes:
     """The bytes of a plain backup or an outside copy. Raises OSError, or UserError as `read_checked` does."""
     with file.open("rb") as opened:
-        return read_checked(opened)
+        return read_checked(opened, on_block)
 
 
-def read_checked(opened: BinaryIO) -> bytes:
+def read_checked(opened: BinaryIO, on_block: OnBlock = lambda _: None) -> bytes:
     """All of a file's bytes. Raises UserError if it is a damaged backup, or is none.
 
     The checksum is checked first, a block at a time, so a wrong file of any size takes no memory. That takes
@@ -91,16 +95,25 @@ def read_checked(opened: BinaryIO) -> bytes:
         raise UserError("the backup is damaged or cut short: it names no cluster")
     opened.seek(0)
     if not start.startswith(record_log.MAGIC):
-        _check_head(opened.read(len(MAGIC) + 32), lambda: _digest_of_rest(opened))
+        _check_head(opened.read(len(MAGIC) + 32), lambda: _digest_of_rest(opened, on_block))
         opened.seek(0)
-    return opened.read()
+    whole = io.BytesIO()
+    whole.writelines(_blocks(opened, on_block))
+    on_block(False)
+    return whole.getvalue()
 
 
-def _digest_of_rest(opened: BinaryIO) -> bytes:
+def _digest_of_rest(opened: BinaryIO, on_block: OnBlock) -> bytes:
     digest = hashlib.sha256()
-    while block := opened.read(2**20):
+    for block in _blocks(opened, on_block):
         digest.update(block)
     return digest.digest()
+
+
+def _blocks(opened: BinaryIO, on_block: OnBlock) -> Iterator[bytes]:
+    while block := opened.read(BLOCK_BYTES):
+        on_block(True)
+        yield block
 
 
 def _check_head(head: bytes, digest_of_rest: Callable[[], bytes]) -> None:
