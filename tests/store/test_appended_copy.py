@@ -80,7 +80,7 @@ async def test_what_no_other_voter_confirms_is_neither_copied_nor_noted(config, 
     note = store.items[layout.COPIES + "a"]
 
     async def differ(operations):
-        if Get(layout.tariff(0), keys_only=True) in operations:
+        if Get(layout.tariff(0), keys_only=True, may_lag=True) in operations:
             raise CopiesDiffer("it differs")
 
     await price(store)

@@ -154,7 +154,7 @@ class StoreFollower:
         A member that has missed a write gives every later one another revision, so the last keys show it.
         """
         keys = {self._last_put, *itertools.islice(reversed(changes), CONFIRMED_KEYS)}
-        await self._client.txn((), [Get(key, keys_only=True) for key in sorted(keys)])
+        await self._client.txn((), [Get(key, keys_only=True, may_lag=True) for key in sorted(keys)])
 
     async def _reach(self, revision: int) -> None:
         try:
