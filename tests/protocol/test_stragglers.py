@@ -5,7 +5,7 @@ import pytest
 from lowmere.core.protocol.messages import MaskedShare, MaskTotal, Sketch, Update
 from lowmere.core.protocol.owner.gathering import UPLOAD
 from lowmere.core.protocol.owner.stragglers import BRIEF_S, LINGER_S, TRIPS, Stragglers
-from lowmere.core.protocol.records import Accepted, Attempted, Opened
+from lowmere.core.protocol.records import Accepted, Attempted, Opened, Proposed
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE = "farm-03"
@@ -100,6 +100,21 @@ def test_a_new_owner_waits_only_briefly_for_uploads_if_nearly_all_are_stored(lac
     world.take_over()
     assert set(world.sites) - set(world.play().counted) == {late[0]}
     assert world.now - began_s == wait_s
+
+
+def test_farms_that_leave_just_before_the_deadline_are_waited_for_if_the_sum_needs_them():
+    world = World(10)
+    world.network = lambda site, m: [] if site == ONE and isinstance(m, Update) else [m]
+    world.run(1, until=Accepted)
+    world.now = 9.5  # The updates are due at 10.
+    cards = [world.identities[site_id].card for site_id in list(world.sites)[:3]]
+    for card in cards:
+        world.owner.participants.left(world.now, card.site_id)
+    world.run(until=Proposed)
+    assert world.owner.advance(world.now) is None
+    for card in cards:
+        world.owner.joined(world.now, card)
+    assert len(world.play().checked) == 10
 
 
 @pytest.mark.parametrize(("farms", "away"), [(12, 2), (12, 4), (8, 1)])

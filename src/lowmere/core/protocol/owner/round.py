@@ -406,6 +406,7 @@ class RoundMachine:
         is_all_in = uploads.all_in(log, self.config.site_ids) and not self._awaits_redials(now, log)
         if self._coming or is_all_in or reached(now, self._closes_s(log)):
             self._progress.move(UploadsClosed)
+            self.participants.restart_wait(now)  # After a quiet hour, farms that just left are still awaited.
             return uploads.seal(log)
         return uploads.accept(log) if reached(now, uploads.batch_due_s) else None
 
