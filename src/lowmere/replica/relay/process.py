@@ -17,7 +17,6 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NoReturn
 
-from lowmere.core.live.regulator import PERIOD_S
 from lowmere.core.protocol.codec import Malformed
 from lowmere.core.protocol.datagrams.messages import FarmNames, OffersDatagrams, Replies, Sealed
 from lowmere.core.protocol.messages import (
@@ -26,7 +25,6 @@ from lowmere.core.protocol.messages import (
     MaskedShare,
     OwnerChanged,
     Ping,
-    Pong,
     Rejected,
     Renew,
     TryAnother,
@@ -44,6 +42,7 @@ from lowmere.replica.ownership.patience import Patience
 from lowmere.replica.ownership.placement import WorkerId
 from lowmere.replica.relay.datagram_port import DatagramPort
 from lowmere.replica.relay.peers import Client, LinkedWorker, RelayedFeeder
+from lowmere.replica.relay.pings import PingAnswers
 from lowmere.replica.relay.send_window import SendWindow
 from lowmere.replica.relay.sums import RelaySums
 from lowmere.runtime.timers import sleep_to_multiple
@@ -55,8 +54,6 @@ HELLO_S = 10.0
 SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
 LOADING_BEATS = 120  # or while a worker is loading their feeder, since no other relay has an owner either
-PINGS_PER_S = 1000  # from all its farms, which all ping while a round is held up; a tenth of a core
-PING_BYTES, PINGS_PART = 400, 0.1  # with its answer and all headers; and the most of a narrow link for them
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
 _FEEDER_REMOVED = frame(Rejected(0, "unknown", "this farm's feeder has been removed", is_shut_out=True))
 
@@ -86,7 +83,7 @@ class Relay:
         self._patience: dict[tuple[str, int], Patience] = {}  # with each worker, from one link to the next
         self._feeders: dict[str, RelayedFeeder] = {}
         self._asked: defaultdict[str, AskedTick] = defaultdict(AskedTick)  # by feeder
-        self._pong = frame(Pong())
+        self._pings = PingAnswers()
         self._sessions = itertools.count(1)
         self._beat_s, self._most_waiting = Timings().beat_s, 0  # until our own worker has said
         self.datagrams = DatagramPort(config, index, uptime_s)
@@ -124,9 +121,7 @@ class Relay:
             await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
             self.datagrams.follow_list(self._kept.refresh().number)
             farms = sum(len(feeder.farms) for feeder in self._feeders.values())
-            spread_s = int(farms * PING_BYTES / (PINGS_PART * self._window.rate.bytes_per_s))
-            rest_s = PERIOD_S + spread_s if spread_s else min(farms // PINGS_PER_S, PERIOD_S)
-            self._pong = frame(Pong(rest_s=int(rest_s)))
+            self._pings.review(time.monotonic(), farms, self._window.rate.bytes_per_s)
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
             is_in_minority = self._is_in_minority()
             for feeder in [each for each in self._feeders.values() if is_in_minority or not each.owner]:
@@ -219,7 +214,7 @@ class Relay:
         message = read_message(data)
         # We answer for the connection, or an owner's failure would send its farms away from sound relays.
         if isinstance(message, Ping):
-            farm.socket.write(self._pong)
+            farm.socket.write(self._pings.answer(farm.socket.site_id))
             if message.wall_s is None:
                 return
         if isinstance(message, Sealed):
