@@ -188,7 +188,7 @@ async def test_a_farm_whose_handshake_was_slow_leaves_a_failed_relay_once_its_fi
     running = asyncio.create_task(session.run())
     await asyncio.sleep(200)
     running.cancel()
-    assert greeted_s[1] - greeted_s[0] < 20
+    assert greeted_s[1] - greeted_s[0] < 4
 
 
 @pytest.mark.parametrize(

@@ -121,3 +121,43 @@ async def test_a_farm_leaves_a_failed_relay_before_its_deadline_and_pings_no_sou
     assert [kind for _, kind in said] == ([str, Ping, str] if has_failed else [str])
     assert session.owner == said[-1][0] and (session.owner != said[0][0]) == has_failed
     running.cancel()
+
+
+@pytest.mark.parametrize(("check_s", "pings"), [(0.45, 0), (1.05, 1)])
+async def test_a_farm_pings_after_its_deadline_only_once_the_check_is_late(check_s, pings):
+    async def pings_of(deadline_s):
+        inbox, said = asyncio.Queue(), []
+
+        async def send(message):
+            said.append(type(message))
+            inbox.put_nowait(Welcome(1, 5.0) if message == "hello" else Pong())
+
+        farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None)
+        farm.is_owed_a_message = lambda: loop.time() >= deadline_s
+        session = Session("a", lambda _: contextlib.nullcontext(Connection(send, inbox.get)), farm, 5.0)
+        session.until_deadline_s, session.probe = lambda: deadline_s - loop.time(), lambda _: lambda: True
+        running = asyncio.create_task(session.run())
+        await asyncio.sleep(deadline_s + check_s - loop.time())
+        running.cancel()
+        return said.count(Ping)
+
+    loop = asyncio.get_running_loop()
+    deadlines_s = [loop.time() + 20 + number / 10 for number in range(10)]
+    assert await asyncio.gather(*map(pings_of, deadlines_s)) == [pings] * 10
+
+
+async def test_a_farm_that_has_long_been_waiting_pings_often_again_at_its_deadline():
+    loop, inbox, pinged_s = asyncio.get_running_loop(), asyncio.Queue(), []
+    deadline_s = loop.time() + 60
+
+    async def send(message):
+        pinged_s.append(loop.time() - deadline_s)
+        inbox.put_nowait(Welcome(1, 5.0) if message == "hello" else Pong())
+
+    farm = SimpleNamespace(hello=lambda: "hello", hear=lambda _: None, is_owed_a_message=lambda: True)
+    session = Session("a", lambda _: contextlib.nullcontext(Connection(send, inbox.get)), farm, 5.0)
+    session.until_deadline_s, session.probe = lambda: deadline_s - loop.time(), lambda _: lambda: True
+    running = asyncio.create_task(session.run())
+    await asyncio.sleep(63)
+    running.cancel()
+    assert sum(-20 < at_s < -5 for at_s in pinged_s) == 3 <= sum(at_s > -3 for at_s in pinged_s)

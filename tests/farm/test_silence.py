@@ -1,8 +1,13 @@
 """How often a farm pings while a message is overdue."""
 
+import math
+
 import pytest
 
 from lowmere.client.silence import SilenceLimits
+from lowmere.core.protocol.messages import to_farm
+from lowmere.replica.link.gateway import unframe
+from lowmere.replica.relay.pings import PingAnswers
 
 
 def pings_s(trip_s: float, for_s: float = 120) -> list[float]:
@@ -47,3 +52,18 @@ def test_behind_a_narrow_link_a_farm_waits_its_turn_to_ping_for_each_overdue_mes
     for overdue_s in 50.0, 100.0:
         limits.waits_s(overdue_s - 1, False)
         assert [limits.waits_s(overdue_s + later_s, True)[0] for later_s in (0, 3)] == [overdue_s + 7] * 2
+
+
+def test_a_line_that_is_only_long_earns_no_rest_between_pings():
+    assert len(pings_s(0.08)) == pytest.approx(120 / 1.08, abs=1)
+
+
+def test_a_relay_asks_for_a_rest_only_while_many_of_its_farms_are_pinging():
+    def rest_s(now_s: float, pinging: int) -> int:
+        for number in range(pinging):
+            answers.answer(f"farm-{number}")
+        answers.review(now_s, farms=7000, bytes_per_s=math.inf)
+        return to_farm(unframe(answers.answer("farm-0"))).rest_s
+
+    answers = PingAnswers()
+    assert [rest_s(*each) for each in ((1, 500), (2, 7000), (11, 0), (15, 500), (21, 500))] == [0, 7, 7, 7, 0]

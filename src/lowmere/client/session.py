@@ -15,7 +15,7 @@ from lowmere.client.addresses import Addresses
 from lowmere.client.connection import Connection, Connector, DatagramAccess
 from lowmere.client.dials import Dials
 from lowmere.client.pacing import Pacing
-from lowmere.client.silence import LONGEST_WAIT_S, SilenceLimits
+from lowmere.client.silence import LATE_S, LONGEST_WAIT_S, SilenceLimits
 from lowmere.core.protocol import messages
 from lowmere.core.protocol.codec import Malformed, NewerFormat
 from lowmere.core.protocol.datagrams.messages import Sealed
@@ -32,7 +32,9 @@ MOST_POSTED = 8  # datagrams that wait for a connection which takes nothing more
 STAGGER = 0.4  # between dials of different replicas, while none has answered; a fraction of the patience
 SLOW_LOOKS = 20  # more, each a quarter of a ping's wait, unless datagrams show that the relay has failed
 SLOW_WAY_S = 90.0  # at most, while they show that the way to every relay is slow
-PROBE_LOOK_S = 2.5  # at most between those, so that a probe's answers are seen before the next is sent
+# At most between those, and before the first. A handshake that waited in a relay's queue makes a ping's wait
+# long, though the line is quick; datagrams tell the two apart.
+PROBE_LOOK_S = 1.0
 QUEUED = 4  # between probes of a live relay at which a dial waits; in multiples of the patience
 # So long before its round's deadline a farm probes its relay, which leaves time to connect to another.
 PROBE_AHEAD_S, PROBE_S = 3.5, 0.5
@@ -96,7 +98,7 @@ class Session:
         self.is_way_slow: Callable[[], bool] = bool  # to every relay, by the same datagrams
         # Sends a relay a datagram, and returns a test of whether it has answered.
         self.probe: Callable[[str], Callable[[], bool]] = lambda address: bool
-        self.until_deadline_s: Callable[[], float] = float  # after which the owner needs this farm at once
+        self.until_deadline_s: Callable[[], float] = lambda: -math.inf  # of the round's uploads
         self._posted: set[asyncio.Task[None]] = set()
 
     @property
@@ -354,13 +356,14 @@ class Session:
         limits.connected(_now_s())
         with contextlib.suppress(OSError):
             while True:
-                if 0 < self.until_deadline_s() <= PROBE_AHEAD_S < _now_s() - max(probed_s, limits.heard_s):
+                if 0 < self.until_deadline_s() <= PROBE_AHEAD_S < _now_s() - probed_s:
                     probed_s = _now_s()
+                    limits.end_backoff()
                     await self._doubt_unless_it_answers(address)
                 now_s = _now_s()
                 is_owed = not self._turn and (not self.owner or self._handler.is_owed_a_message())
                 silence_s, answer_s = limits.waits_s(now_s, is_owed)
-                if now_s < (due_s := limits.heard_s + silence_s):
+                if now_s < (due_s := max(limits.heard_s + silence_s, self._check_due_s(now_s))):
                     await asyncio.sleep(min(max(due_s - now_s, 0.002), limits.patience_s / 5))
                     continue
                 tells_time = now_s >= told_time_s + limits.patience_s  # which is work for the owner
@@ -372,6 +375,11 @@ class Session:
                     break
         if not deadline.expired():
             deadline.reschedule(0)
+
+    def _check_due_s(self, now_s: float) -> float:
+        """Just after a deadline the check is not yet late. A ping then would put off one that is needed."""
+        left_s = self.until_deadline_s()
+        return now_s + left_s + LATE_S * (1 + self._salt[0] / 256) / 2 if left_s <= 0 else -math.inf
 
     async def _doubt_unless_it_answers(self, address: str) -> None:
         """Probe by datagram, which costs a relay far less than a ping. A tick may be ten seconds away."""
@@ -387,7 +395,7 @@ class Session:
         """
         turn_s, look_s = self.pacing.turn_s(has_connection=False), answer_s / 4
         look, spare_s, slow_way_s = 0, min(SLOW_LOOKS * look_s, SLOW_WAY_S), SLOW_WAY_S
-        wait_s = look_s
+        wait_s, quiet_s = min(look_s, PROBE_LOOK_S), 0.0
         # If no replica can be reached, the fault may be our own line's. If they are slow, so may ours be.
         while look < 8 or (self._dials.has_reached and look * look_s < LONGEST_WAIT_S):
             await (asyncio.sleep(wait_s) if look < 4 else self._dials.wait(wait_s))
@@ -403,6 +411,8 @@ class Session:
                 look = 4
             elif better is not None and min(spare_s, slow_way_s) > 0:
                 spare_s, slow_way_s = spare_s - waited_s * (not self.is_way_slow()), slow_way_s - waited_s
+            elif not look and better is None and (quiet_s := quiet_s + waited_s) < look_s:
+                continue
             elif (look := look + 1) >= 4 and self._dials.has_answer:
                 break
             elif look == 2 or look % 4 == 0:

@@ -19,6 +19,7 @@ LATE_S, LATE = 1.0, 0.2
 PING_BACKOFF = 1.2  # Each ping that brings only its answer makes the next one wait this much longer.
 # In multiples of the time that the last ping took: the least time until the next, and for its answer.
 REST_TRIPS, ANSWER_TRIPS = 50, 4
+USUAL_TRIP_S = 0.1  # This much of a ping's time shows no queue, and so earns no rest.
 ANSWER_HANDSHAKES = 2  # for an answer, in multiples of the time that a recent handshake took
 GREETING_WAIT = 8  # for an owner's welcome, in multiples of the patience
 LONGEST_WAIT_S = 120.0
@@ -81,6 +82,10 @@ class SilenceLimits:
         if is_tick:
             self._signalled_s = now_s
 
+    def end_backoff(self) -> None:
+        """Ping as promptly as at first. A farm with no receipt has been pinging since its round opened."""
+        self._pings = 0
+
     def gave_up(self) -> None:
         """Note that a connection was left for its silence. The next is given twice as long."""
         self._stretch = min(2 * self._stretch, LONGEST_WAIT_S / MIN_PATIENCE_S)
@@ -108,7 +113,7 @@ class SilenceLimits:
             self._stretch = 1.0
         self._turn_ends_s = self._turn_ends_s if is_owed_a_message else -math.inf
         answer_s = min(self.patience_s, 2 * late_s) if is_ticking or is_owed_a_message else self.patience_s
-        rested_s = self._pinged_s + min(REST_TRIPS * self._trip_s, 2 * self.patience_s)
+        rested_s = self._pinged_s + min(REST_TRIPS * max(self._trip_s - USUAL_TRIP_S, 0), 2 * self.patience_s)
         answer_s = max(answer_s * self._stretch, min(ANSWER_TRIPS * self._trip_s, self.patience_s))
         answer_s = max(answer_s, ANSWER_HANDSHAKES * self._recent_handshake_s(now_s))
         return max(silence_s, rested_s - self.heard_s), min(answer_s, LONGEST_WAIT_S)
