@@ -129,3 +129,19 @@ async def test_a_solar_sensor_that_reads_a_few_watts_all_night_is_filed_at_once(
     farm.sun_kw = 0.005
     await farm.run(903)
     assert await farm.filed_kw() == {NOW: approx(30, abs=0.2)}
+
+
+@pytest.mark.parametrize("name", ["solar_kw", "grid_kw"])
+async def test_a_quarter_hour_that_a_kill_leaves_unproved_is_billed_unless_its_grid_figure_is_in_doubt(
+    tmp_path, name
+):
+    await with_a_sunny_week(farm := Farm(tmp_path, "idle", "prompt", 0), range(40))
+    farm.times = {name: 0.001}
+    await farm.start()
+    await farm.run(600)
+    await farm.start()
+    assert NOW in farm.logbook.unproved(NOW, NOW + 1)
+    (draw_kw,) = farm.logbook.draws_kw(range(NOW, NOW + 1), False)
+    assert (
+        draw_kw == approx(farm.demand_kw - farm.sun_kw, abs=1) if name == "solar_kw" else math.isnan(draw_kw)
+    )

@@ -38,7 +38,7 @@ from lowmere.farm.measured import ENOUGH_S, IntervalRecord
 from lowmere.farm.pending import Pending, PendingFile
 from lowmere.farm.repricing import GuessedSaving
 from lowmere.learning.update import FORECASTER_WEIGHTS, PARAMETERS, forecaster_steps
-from lowmere.runtime.clock import Clock
+from lowmere.runtime.clock import INTERVAL_S, Clock
 
 log = logging.getLogger(__name__)
 
@@ -159,8 +159,9 @@ class BufferedWriter:
             draw_kw = await asyncio.to_thread(self._database.draws_kw, span, shadow)
             for entry in self._entries.values():
                 interval, _, covered_s, mean, _ = entry.means
-                if interval in span and covered_s >= ENOUGH_S and not entry.is_unproved:
-                    draw_kw[interval - span.start] = mean.demand_kw - mean.solar_kw + mean.battery_kw
+                if interval in span and covered_s >= ENOUGH_S and entry.is_billable:
+                    battery_kw = mean.battery_kw * min(covered_s / INTERVAL_S, 1)
+                    draw_kw[interval - span.start] = mean.demand_kw - mean.solar_kw + battery_kw
         return draw_kw
 
     def recording(self, dial: Connector) -> Connector:

@@ -127,6 +127,7 @@ class FarmDatabase:
                     _prune(database, "measured")
                     _prune(database, "unconfirmed")
                     _prune(database, "unproved")
+                    _prune(database, "grid_sound")
                     _prune(database, "parts", KEPT_PARTS)
             reprice(database, guesses, outlook)
             _prune(database, "guessed", 7 * DAY)

@@ -10,11 +10,14 @@ from lowmere.core.grid.arrays import Floats
 from lowmere.core.grid.billing import DemandTariff, demand_cost, month_of
 from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import RoundInputs
-from lowmere.farm.measured import ENOUGH_S, unproved_intervals
+from lowmere.farm.measured import ENOUGH_S, unbillable_intervals
+from lowmere.runtime.clock import INTERVAL_S
 
 # It is made when it is first needed, since a logbook of this format may lack it.
 _TABLE = "CREATE TABLE IF NOT EXISTS demand_tariffs (first INTEGER PRIMARY KEY, stop, tariff)"
-_MEASURED = """SELECT interval, demand_kw - solar_kw, demand_kw - solar_kw + battery_kw * (shadow = ?)
+# The load goes on through the seconds that were not measured, but the battery is then idle.
+_MEASURED = f"""SELECT interval, demand_kw - solar_kw,
+    demand_kw - solar_kw + battery_kw * (shadow = ?) * min(covered_s / {float(INTERVAL_S)}, 1)
     FROM measured WHERE interval >= ? AND interval < ? AND covered_s >= ?"""
 _LATEST = "SELECT max(interval) FROM measured WHERE interval NOT IN (SELECT interval FROM unconfirmed)"
 _IMPORTED = """SELECT interval, demand_kw - solar_kw, demand_kw - solar_kw
@@ -44,10 +47,11 @@ def draws_kw(database: sqlite3.Connection, span: range, shadow: bool) -> Floats:
 
     The battery counts as idle wherever the farm was not in the mode that `shadow` names.
     """
-    found_kw, unproved = np.full((2, len(span)), np.nan), unproved_intervals(database, span.start, span.stop)
+    found_kw, doubted = np.full((2, len(span)), np.nan), unbillable_intervals(database, span.start, span.stop)
     measured = database.execute(_MEASURED, [shadow, span.start, span.stop, ENOUGH_S])
-    for rows in database.execute(_IMPORTED, [span.start, span.stop]), measured:
-        table = np.array([row for row in rows if row[0] not in unproved], float).reshape(-1, 3)
+    imported = database.execute(_IMPORTED, [span.start, span.stop]).fetchall()
+    for rows in imported, [row for row in measured if row[0] not in doubted]:
+        table = np.array(rows, float).reshape(-1, 3)
         found_kw[:, table[:, 0].astype(int) - span.start] = table[:, 1:].T
     return found_kw
 

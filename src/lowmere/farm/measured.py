@@ -24,12 +24,13 @@ Readings = dict[int, tuple[float, float]]  # interval: demand and solar in kW
 
 # They are made at a write, since a logbook of this format may lack them. `unconfirmed` has the intervals that
 # were dated by the farm's clock alone. A part's powers are in kW times seconds. `unproved` has the parts so
-# marked.
+# marked, and `grid_sound` those of them that are in doubt only for their solar.
 TABLES = (
     "CREATE TABLE IF NOT EXISTS unconfirmed (interval INTEGER PRIMARY KEY)",
     """CREATE TABLE IF NOT EXISTS parts (interval, began_s, run, covered_s, demand, solar, battery, saving,
     assumed_demand, assumed_solar, UNIQUE (interval, began_s, run))""",
     "CREATE TABLE IF NOT EXISTS unproved (interval, began_s, run, UNIQUE (interval, began_s, run))",
+    "CREATE TABLE IF NOT EXISTS grid_sound (interval, began_s, run, UNIQUE (interval, began_s, run))",
 )
 
 
@@ -44,6 +45,17 @@ class IntervalRecord(NamedTuple):
     assumed: Flows = Flows()
     run: str = ""  # of the controller. A computer with no clock battery may start at the same time twice.
     is_unproved: bool = False  # A figure may have been misread, so the cap check must not count on it.
+    is_grid_sound: bool = False  # It is unproved only for its solar, so its draw is still billed.
+
+    @property
+    def key(self) -> tuple[int, float, str]:
+        """What tells it from every other part."""
+        return self.means.interval, self.means.began_s, self.run
+
+    @property
+    def is_billable(self) -> bool:
+        """Whether its draw from the grid is known."""
+        return self.is_grid_sound or not self.is_unproved
 
     @property
     def reading(self) -> tuple[float, float]:
@@ -81,7 +93,7 @@ class PartRecorder:
 
 def add_part(database: sqlite3.Connection, record: IntervalRecord) -> None:
     """Add a part to its row, in place of any earlier state of the same part."""
-    part, key = record.means, (*record.means[:2], record.run)
+    part, key = record.means, record.key
     query = "SELECT covered_s, demand, solar, battery, saving FROM parts"
     earlier = database.execute(f"{query} WHERE interval = ? AND began_s = ? AND run = ?", key).fetchone()
     row = database.execute("SELECT * FROM measured WHERE interval = ?", key[:1]).fetchone()
@@ -109,10 +121,12 @@ def add_part(database: sqlite3.Connection, record: IntervalRecord) -> None:
     database.execute(
         "INSERT OR REPLACE INTO parts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", (*key, *_totals(part), *assumed)
     )
-    if record.is_unproved:
-        database.execute("INSERT OR IGNORE INTO unproved VALUES (?, ?, ?)", key)
-    else:
-        database.execute("DELETE FROM unproved WHERE interval = ? AND began_s = ? AND run = ?", key)
+    marks = {"unproved": record.is_unproved, "grid_sound": record.is_grid_sound}
+    for table, is_marked in marks.items():
+        if is_marked:
+            database.execute(f"INSERT OR IGNORE INTO {table} VALUES (?, ?, ?)", key)
+        else:
+            database.execute(f"DELETE FROM {table} WHERE interval = ? AND began_s = ? AND run = ?", key)
     if record.is_clock_confirmed:
         database.execute("DELETE FROM unconfirmed WHERE interval = ?", key[:1])
     elif not row:
@@ -125,6 +139,14 @@ def unproved_intervals(database: sqlite3.Connection, first: int, end: int) -> se
         return set()
     query = "SELECT interval FROM unproved WHERE interval >= ? AND interval < ?"
     return {interval for (interval,) in database.execute(query, (first, end))}
+
+
+def unbillable_intervals(database: sqlite3.Connection, first: int, end: int) -> set[int]:
+    """Those of the `unproved_intervals` in which the grid figure itself is in doubt."""
+    if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'grid_sound'").fetchone():
+        return unproved_intervals(database, first, end)
+    query = "SELECT * FROM unproved WHERE interval >= ? AND interval < ? EXCEPT SELECT * FROM grid_sound"
+    return {interval for interval, *_ in database.execute(query, (first, end))}
 
 
 def with_assumptions(database: sqlite3.Connection, measured: Readings, known: Readings) -> Readings:

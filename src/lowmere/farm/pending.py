@@ -23,6 +23,8 @@ class Pending(msgspec.Struct, frozen=True):
     entries: list[IntervalRecord]
     guesses: list[GuessedSaving]
     messages: list[SentMessage]
+    # The entries that are `is_grid_sound`. On disk they lack that field, which 0.7.0 would refuse.
+    grid_sound: list[tuple[int, float, str]] = []
 
 
 class PendingFile(SlotFile):
@@ -35,13 +37,21 @@ class PendingFile(SlotFile):
         """What was last saved, unless the file is missing or damaged."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
             if newest := self.newest():
-                return msgspec.msgpack.decode(newest.data, type=Pending)
+                left = msgspec.msgpack.decode(newest.data, type=Pending)
+                entries = [each._replace(is_grid_sound=each.key in left.grid_sound) for each in left.entries]
+                return Pending(left.batch, entries, left.guesses, left.messages)
         return None
 
     def save(self, pending: Pending) -> None:
         """Write and sync the newest that fit: all, unless the logbook has long failed. Raises OSError."""
-        lists: tuple[list[Any], ...] = pending.entries, pending.guesses, pending.messages
-        self._write(_encode(Pending(pending.batch, *map(_newest_that_fit, lists))))
+        entries = _newest_that_fit(pending.entries)
+        lists: tuple[list[Any], ...] = (
+            [each[:-1] for each in entries],
+            _newest_that_fit(pending.guesses),
+            _newest_that_fit(pending.messages),
+            [each.key for each in entries if each.is_grid_sound],
+        )
+        self._write(_encode(Pending(pending.batch, *lists)))
 
 
 def _newest_that_fit(records: list[Any]) -> list[Any]:

@@ -9,11 +9,13 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from lowmere.core.control.misreadings import TOLERANCE_KW, Cause, Doubts
+from lowmere.core.control.misreadings import TOLERANCE_KW, Cause, Doubts, Misreading
 from lowmere.core.grid.history import WEEK
 from lowmere.farm.measured import ENOUGH_S, IntervalRecord
 
 DEVIATIONS = 3.0  # of the noise in a sum of samples, which any mean has
+# A bill goes by the grid figure, so these leave it alone.
+_OF_SOLAR: set[Cause] = {each for each in Misreading if each.figure == "solar_kw"}
 
 
 @dataclass
@@ -34,7 +36,7 @@ class _Error:
 class _Part:
     record: IntervalRecord
     errors: dict[Cause, _Error] = field(default_factory=lambda: defaultdict(_Error))
-    is_lost: bool = False  # No later proof can cover it.
+    lost: set[Cause] = field(default_factory=set)  # that no later proof can rule out
 
     @property
     def causes(self) -> set[Cause]:
@@ -48,7 +50,10 @@ class _Part:
 
     @property
     def marked(self) -> IntervalRecord:
-        return self.record._replace(is_unproved=self.is_lost or bool(self.causes))
+        causes = self.lost | self.causes
+        return self.record._replace(
+            is_unproved=bool(causes), is_grid_sound=bool(causes) and causes <= _OF_SOLAR
+        )
 
 
 class UnprovedParts:
@@ -68,7 +73,7 @@ class UnprovedParts:
             self._parts = {
                 each: part
                 for each, part in self._parts.items()
-                if part.marked.is_unproved and not part.is_lost and each[0] > key[0] - WEEK
+                if part.causes and not part.lost - _OF_SOLAR and each[0] > key[0] - WEEK
             }
         part = self._parts.setdefault(key, _Part(record))
         part.record = record
@@ -77,13 +82,14 @@ class UnprovedParts:
         return part.marked
 
     def settle(self, doubts: Doubts) -> list[IntervalRecord]:
-        """End the causes that a sample rules out or puts beyond proof. Returns the records now proved."""
+        """End the causes that a sample rules out or puts beyond proof. Returns the records that gain."""
         proved, (_, ruled_out, broken) = [], doubts
         for part in self._parts.values():
             mattered = part.causes & (broken | ruled_out)
+            was = part.marked if mattered else None
             for cause in broken | ruled_out:
                 part.errors.pop(cause, None)
-            part.is_lost |= bool(mattered & broken)
-            if mattered and not (record := part.marked).is_unproved:
-                proved.append(record)
+            part.lost |= mattered & broken
+            if was and part.marked != was:
+                proved.append(part.marked)
         return proved

@@ -4,9 +4,12 @@ For each charge, in its hours, the limit is the highest of three figures:
 
 1. What the month will be billed for anyway: its peak so far, or the charge's least kW.
 2. The level that pays best. Once a day the last week is run again under a few levels, and the one with the
-   lowest bill for the rest of the month wins. So a new peak is set only if cheap energy earns it back.
+   lowest bill for the rest of the month wins. So a new peak is set only if cheap energy earns it back. A day
+   that stands far above the others is left out, since a peak that is only feared is not paid for.
 3. While the load is over those, the lowest level that the present charge can hold on a middling day. A
    battery that ran out in mid-peak would have shaved for nothing.
+
+A past day counts for a charge only if that holds on its day of the week.
 """
 
 import numpy as np
@@ -15,7 +18,7 @@ from lowmere.core.control import forecast
 from lowmere.core.control.dispatch import above_backup_kwh
 from lowmere.core.control.peak_shaving import SURPRISE, lowest_peak_kw, reserve_kwh, run_days
 from lowmere.core.control.planner import BatteryParams, PlanInputs, marginal_values
-from lowmere.core.grid.arrays import Floats
+from lowmere.core.grid.arrays import Bools, Floats
 from lowmere.core.grid.billing import DemandCharge, DemandPeriod, DemandTariff, bill
 from lowmere.core.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.core.grid.site import DAY, INTERVALS_PER_HOUR, Site
@@ -26,6 +29,7 @@ KEPT_DRAWS = 32 * DAY  # intervals: the longest month, with a change of the cloc
 MARGIN = 0.01
 MORE_ROOM = 1.1  # times the import limit that the levels were chosen under, as after a boot: choose again
 FADES = 0.75, 0.93  # an interval: of the present surprise in demand and in solar, as in a neutral plan
+ODD = 1.5  # times the middling day's peak. Chosen: see journal/decisions/demand-charges.md.
 _LEVELS = np.linspace(0, 1, 12) ** 2  # of the way from the lowest to the highest: closer at the low end
 
 
@@ -79,7 +83,11 @@ class PeakPlanner:
         """
         if not outlook or not (tariff := self.tariff(outlook)):
             return inputs
-        battery, day, limit_kw = BatteryParams.of(site), range(now, now + DAY), np.full(DAY, np.inf)
+        battery, day, limit_kw = (
+            BatteryParams.of(site),
+            range(now, now + DAY),
+            np.full((WEEK_DAYS, DAY), np.inf),
+        )
         demand_kw = forecast.on_local_clock(_known_demand_kw(week, reading), now, outlook.timezone)
         days_kw = coming_kw = demand_kw - week.solar_kw
         if reading:
@@ -100,11 +108,12 @@ class PeakPlanner:
             for charge, best_kw in zip(tariff.charges, self._levels_kw[month], strict=True):
                 level_kw = max(best_kw, (1 - MARGIN) * self._billed_kw(tariff, charge, month, now))
                 holds, load_kw = tariff.holds(charge, month, day), float(coming_kw[:, 0].min())
+                counts = holds & _on_its_weekdays(tariff, charge, now)
                 if holds[0] and load_kw > level_kw:
-                    usable_kwh = above_backup_kwh(site, stored_kwh)
-                    held_kw = sorted(lowest_peak_kw(each, holds, battery, usable_kwh) for each in coming_kw)
-                    level_kw = max(level_kw, min(held_kw[WEEK_DAYS // 2], load_kw))
-                limit_kw[holds] = np.minimum(limit_kw[holds], level_kw)
+                    usable_kwh, like_kw = above_backup_kwh(site, stored_kwh), coming_kw[counts[:, 0]]
+                    held_kw = sorted(lowest_peak_kw(each, holds, battery, usable_kwh) for each in like_kw)
+                    level_kw = max(level_kw, min(held_kw[len(held_kw) // 2], load_kw))
+                limit_kw[counts] = np.minimum(limit_kw[counts], level_kw)
         return _under(inputs, limit_kw, coming_kw, battery)
 
     def _billed_kw(self, tariff: DemandTariff, charge: DemandCharge, month: range, now: int) -> float:
@@ -123,10 +132,28 @@ class PeakPlanner:
         periods = []
         for charge in tariff.charges:
             by_day = tariff.holds(charge, month, range(now, now + WEEK + DAY)).reshape(-1, DAY)
-            holds = np.tile(by_day.any(0) & (charge.price_per_kw > 0), WEEK_DAYS)
+            holds = (
+                by_day.any(0) & _on_its_weekdays(tariff, charge, now) & (charge.price_per_kw > 0)
+            ).ravel()
             billed_kw = self._billed_kw(tariff, charge, month, now)
             periods.append(DemandPeriod(float(weight * charge.price_per_kw), billed_kw, holds))
         return periods
+
+
+def _on_its_weekdays(tariff: DemandTariff, charge: DemandCharge, now: int) -> Bools:
+    """Day x interval, for the week from `now`: whether it is on one of the charge's days of the week."""
+    span = range(first := now - now % DAY, first + WEEK + DAY)
+    whole_days = DemandCharge(days=charge.days, price_per_kw=0.0)
+    return tariff.holds(whole_days, span, range(now, now + WEEK)).reshape(-1, DAY)
+
+
+def _without_odd_days(days_kw: Floats, holds: Bools) -> Floats:
+    """The days, with each whose peak in these hours is far above a middling day's replaced there by that."""
+    peaks_kw, counted = np.where(holds, days_kw, 0.0).max(1), np.flatnonzero(holds.any(1))
+    if not len(counted):
+        return days_kw
+    middling = counted[peaks_kw[counted].argsort()[len(counted) // 2]]
+    return np.where(holds & (peaks_kw > ODD * peaks_kw[middling])[:, None], days_kw[middling], days_kw)
 
 
 def _known_demand_kw(week: Week, reading: tuple[float, float] | None) -> Floats:
@@ -144,8 +171,9 @@ def _usual_inputs(inputs: PlanInputs, outlook: RoundInputs, now: int) -> PlanInp
 
 
 def _under(inputs: PlanInputs, limit_kw: Floats, days_kw: Floats, battery: BatteryParams) -> PlanInputs:
+    """`limit_kw` is by day and interval, and is infinite wherever that day's load would not be billed."""
     reserve = reserve_kwh(days_kw, limit_kw, inputs.import_limit_kw, battery)
-    return inputs._replace(peak_limit_kw=limit_kw, reserve_kwh=reserve)
+    return inputs._replace(peak_limit_kw=limit_kw.min(0), reserve_kwh=reserve)
 
 
 def _best_levels_kw(
@@ -156,6 +184,8 @@ def _best_levels_kw(
     A level is billed even if that week never reaches it, since some later day's charging will.
     """
     bought, sold = np.tile(usual[:2], WEEK_DAYS)
+    for period in periods:
+        days_kw = _without_odd_days(days_kw, period.holds.reshape(-1, DAY))
     load_kw = days_kw.ravel()
 
     def cost(limit_kw: Floats, chosen: DemandPeriod, level_kw: float) -> float:
@@ -169,17 +199,15 @@ def _best_levels_kw(
         paid = bill(load_kw + power_kw.ravel(), bought, sold, billed).sum()
         return float(paid + wear - gained_kwh * bought.mean())
 
-    limit_kw, levels_kw = np.full(DAY, np.inf), []
+    limit_kw, levels_kw = np.full((WEEK_DAYS, DAY), np.inf), []
     for period in periods:
-        level_kw, holds = np.inf, period.holds[:DAY]
+        level_kw, holds = np.inf, period.holds.reshape(-1, DAY)
         if holds.any():
             level_kw = lowest_peak_kw(load_kw, period.holds, battery, battery.kwh)
             low_kw = max(level_kw, period.least_kw)
-            most_kw = days_kw[
-                :, holds
-            ].max()  # The highest level asks for no shaving, and holds nothing back.
+            most_kw = days_kw[holds].max()  # The highest level asks for no shaving, and holds nothing back.
             high_kw = max(
-                min(most_kw + battery.kw, usual.import_limit_kw[holds].max()), (1 + SURPRISE) * most_kw
+                min(most_kw + battery.kw, usual.import_limit_kw[holds.any(0)].max()), (1 + SURPRISE) * most_kw
             )
             tried_kw = low_kw + max(high_kw - low_kw, 0.0) * _LEVELS
             limits_kw = [np.where(holds, np.minimum(limit_kw, kw), limit_kw) for kw in tried_kw]

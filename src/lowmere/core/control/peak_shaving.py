@@ -36,9 +36,10 @@ def lowest_peak_kw(load_kw, holds, battery, stored_kwh):  # type: ignore[no-unty
 
 @numba.njit(cache=True)
 def reserve_kwh(days_kw, peak_limit_kw, import_limit_kw, battery):  # type: ignore[no-untyped-def]
-    """By interval, the charge at its end with which the worst of these days stays under the peak limit.
+    """By interval, the charge at its end with which the worst of these days stays under its peak limit.
 
-    Each day is taken to repeat, so the last hours keep what the next morning needs.
+    `peak_limit_kw` is by day too. Each day is taken to repeat, so its last hours keep what the
+    next morning needs.
     """
     most_kwh, surprise_kw = np.zeros(DAY), 0.0
     for day in range(len(days_kw)):
@@ -51,7 +52,7 @@ def reserve_kwh(days_kw, peak_limit_kw, import_limit_kw, battery):  # type: igno
                 step = later % DAY
                 most_kwh[step] = max(most_kwh[step], needed_kwh)
                 load_kw = days_kw[day, (step + shift) % DAY] + surprise_kw
-                power_kw = max(peak_limit_kw[step] - load_kw, -battery.kw)
+                power_kw = max(peak_limit_kw[day, step] - load_kw, -battery.kw)
                 if power_kw > 0:
                     power_kw = SURE_ROOM * min(power_kw, battery.kw, max(import_limit_kw[step] - load_kw, 0))
                 needed_kwh = min(max(needed_kwh - _stored_kwh(power_kw, battery), 0.0), battery.kwh)

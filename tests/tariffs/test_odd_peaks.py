@@ -1,4 +1,4 @@
-"""Ways in which a demand charge is still planned for, or billed, wrongly."""
+"""Peaks that must not steer a demand charge's limit, and peaks that must be billed."""
 
 import sqlite3
 
@@ -34,17 +34,13 @@ def evening_limit_kw(evenings_kw, charge, prices):
     return PeakPlanner().limited(inputs, SITE, outlook, *known).peak_limit_kw[EVENING].max()
 
 
-@pytest.mark.parametrize(
-    "odd_kw", [40, pytest.param(120, marks=still_open("a feared peak is taken as paid for"))]
-)
+@pytest.mark.parametrize("odd_kw", [40, 70, 120])
 def test_one_odd_day_lets_charging_set_no_higher_peak_in_the_next_month(odd_kw):
     evenings_kw = [40, 40, 40, odd_kw, 40, 40, 40]
     assert evening_limit_kw(evenings_kw, DemandCharge(price_per_kw=12.0), CHEAP_NIGHT) < 45
 
 
-@pytest.mark.parametrize(
-    "weekend_kw", [40, pytest.param(80, marks=still_open("a charge is laid on every past day"))]
-)
+@pytest.mark.parametrize("weekend_kw", [40, 50, 80])
 def test_weekend_load_does_not_set_the_limit_of_a_weekday_charge(weekend_kw):
     days = [time_at(MONTH.start - WEEK + day * DAY).weekday() for day in range(7)]
     charge = DemandCharge("16:00", "20:00", WEEKDAYS[:5], price_per_kw=12.0)
@@ -52,7 +48,6 @@ def test_weekend_load_does_not_set_the_limit_of_a_weekday_charge(weekend_kw):
     assert evening_limit_kw(evenings_kw, charge, np.full(DAY, 0.22)) < 30
 
 
-@still_open("the mean of any 450 s is taken for the whole quarter-hour")
 def test_a_battery_counts_only_for_the_part_of_a_quarter_hour_in_which_it_ran(tmp_path):
     logbook = Rig(tmp_path).logbook
     with sqlite3.connect(logbook.path) as database:
@@ -60,7 +55,6 @@ def test_a_battery_counts_only_for_the_part_of_a_quarter_hour_in_which_it_ran(tm
     assert logbook.draws_kw(range(NOW, NOW + 1), False) == pytest.approx([20 + 45 * 600 / 900])
 
 
-@still_open("a doubt about the solar drops the quarter-hour from the bill")
 def test_the_suppliers_own_figure_is_billed_though_the_farms_reading_was_in_doubt(tmp_path):
     logbook = Rig(tmp_path).logbook
     logbook.add_history({NOW: (200.0, 0.0)}, replace=True)
@@ -68,3 +62,20 @@ def test_the_suppliers_own_figure_is_billed_though_the_farms_reading_was_in_doub
         database.execute("CREATE TABLE IF NOT EXISTS unproved (interval, began_s, run)")
         database.execute("INSERT INTO unproved VALUES (?, 0, 0)", [NOW])
     assert logbook.draws_kw(range(NOW, NOW + 1), False) == pytest.approx([200])
+
+
+@still_open("a demand charge has no setting that leaves holidays out")
+def test_a_peak_on_a_public_holiday_is_not_taken_as_paid_for_under_a_weekday_charge():
+    charge = DemandCharge("16:00", "20:00", WEEKDAYS[:5], price_per_kw=12.0)
+    holiday = next(day for day in MONTH[::DAY] if time_at(day).weekday() == 0)
+    now, history, prices = holiday + DAY, MeterHistory.of(SITE), np.full(DAY, 0.22)
+    load_kw = np.concatenate([np.where(EVENING, kw, 10.0) + SLOTS % 2 / 100 for kw in [40] * 6 + [80]])
+    history.record(now - WEEK, load_kw, np.zeros(WEEK))
+    (planner := PeakPlanner()).draws.record(holiday, load_kw[-DAY:])
+    demand = DemandTariff("UTC", (charge,))
+    outlook = RoundInputs(
+        now, now, pack(prices), pack(0 * prices), 1.0, b"", demand=demand, holidays=(holiday // DAY,)
+    )
+    inputs = PlanInputs(prices, 0 * prices, np.full(DAY, 400.0), np.zeros(DAY))
+    limited = planner.limited(inputs, SITE, outlook, now, history.week_before(now), None, 100.0)
+    assert limited.peak_limit_kw[EVENING].max() < 45
