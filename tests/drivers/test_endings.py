@@ -25,7 +25,7 @@ from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, SAMPLE_S
 from lowmere.farm.going_live import Pass
 from tests.devices.sunspec import HybridFarm
-from tests.drivers.faulty_devices import Curtailed, Gateway, SunSpec
+from tests.drivers.faulty_devices import Curtailed, Gateway, Profiled, SunSpec
 from tests.drivers.test_faults import DEVICES, listed_for
 from tests.farm.rig import KEY, NOW, SITE, Rig, flat
 from tests.farm.test_signal import award
@@ -255,3 +255,19 @@ async def test_a_later_cap_that_the_shares_dont_fit_is_kept_if_the_computer_fail
 @pytest.mark.parametrize("name", ["704", pytest.param("123", marks=SHARE_OF_NOTHING)])
 async def test_a_later_cap_of_half_the_shares_leaves_some_solar(name, tmp_path, monkeypatch):
     assert (await under_a_later_cap(name, 8000.0, tmp_path, monkeypatch)).solar_kw > 5
+
+
+@still_open("no register that Lowmere writes can bar its own programme from the grid")
+async def test_a_programme_with_no_known_switch_is_left_within_the_connection(tmp_path, monkeypatch):
+    class SwitchedOnByHand(Profiled):
+        @property
+        def battery_kw(self):
+            return self.set_kw if self.rig.time_s < self.until_s else self.own_kw
+
+    site = replace(SITE, import_kw=60.0)
+    device = await booted(partial(SwitchedOnByHand, "acme.toml"), site, tmp_path, monkeypatch)
+    await run(device, 30)
+    await device.rig.program.stop()
+    device.own_kw = site.battery.kw
+    device.rig.time_s += 120
+    assert device.demand_kw + device.battery_kw <= site.import_kw

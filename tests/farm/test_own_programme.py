@@ -1,17 +1,21 @@
 """A battery that returns to its own programme when its controller dies. It may then charge with no grant."""
 
 import pytest
+from msgspec.structs import replace
 from pytest import approx
 
+from lowmere.core.grid.arrays import unpack
 from lowmere.core.grid.site import Feeder
 from lowmere.core.limits.reserve import farm_bounds
 from lowmere.core.limits.state import CheckState
+from lowmere.core.protocol.farm.local import bids_for
+from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.devices.batteries.modbus import PROFILES, read_profile
 from lowmere.farm.commissioning import check_installation
 from lowmere.farm.going_live import Pass
 from tests.drivers.rig import blocks, driver_for
 from tests.farm import test_check
-from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
+from tests.farm.rig import NOW, SITE, USUAL_KW, Rig, flat
 from tests.one_farm import checked
 
 
@@ -58,3 +62,17 @@ def test_each_included_profile_but_huaweis_idles_after_its_timeout():
     assert [each.name for each in profiles if not each.idles_after_timeout] == [
         "Huawei SUN2000 with LUNA2000"
     ]
+
+
+@pytest.mark.parametrize("has_grid_switch", [False, True])
+async def test_a_battery_that_may_store_only_solar_neither_plans_nor_bids_to_buy(tmp_path, has_grid_switch):
+    rig = Rig(tmp_path, site=replace(SITE, import_kw=60.0))  # Its load and its battery would pass that.
+    rig.has_own_programme, rig.has_grid_switch, rig.headroom = True, has_grid_switch, flat(1)
+    rig.allow_grid_charging = lambda is_allowed: None
+    await rig.boot()
+    rig.publish()
+    await rig.run(30)
+    machine = (client := rig.program.round_client).machine
+    active = machine.limits.active_limits(client.moment())
+    bids = bids_for(machine.battery, STARTING_POLICY, NOW, rig.stored_kwh, active)
+    assert unpack(bids.kw).any() == unpack(bids.planned_kw).any() == (not has_grid_switch)

@@ -154,11 +154,9 @@ class BatteryController:
         active, refusal = self._limits.active_limits(moment), self._limits.check_refusal
         demand_kw, solar_kw = self.history.at(interval)
         is_near = abs(demand_kw - solar_kw - self._planned_load_kw) <= REPLAN_AFTER * self.site.battery.kw
-        if not (is_near and self._planned_for == (interval, active, self.site, refusal)):
-            self._planned_for, self._planned_load_kw = (
-                (interval, active, self.site, refusal),
-                demand_kw - solar_kw,
-            )
+        wanted_for = interval, active, self.site, refusal, self.stores_only_solar
+        if not (is_near and self._planned_for == wanted_for):
+            self._planned_for, self._planned_load_kw = wanted_for, demand_kw - solar_kw
             self._inputs = self._step_inputs(interval, active)
             if self._limits.is_charging_held:  # Its plans may have gone by a thief's prices (P7).
                 self.planning.leftover.forget()

@@ -118,6 +118,10 @@ class LocalFarm(Protocol):
     def unsteered_kw(self) -> float:
         """The most that its battery can charge with no grant: in shadow mode, or if its controller dies."""
 
+    @property
+    def stores_only_solar(self) -> bool:
+        """Whether its battery may not charge from the grid, whatever room it is given."""
+
 
 def _parameters(farm: LocalFarm, policy: Policy) -> Floats:
     return policy.model_parameters(len(farm.model.parameter_names))
@@ -225,9 +229,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
         wanted_kw[0] = site.battery.kw
     if may_charge and tariff:
         envelope = _envelope(farm, week, now, active.policy, active.limit)
-        inputs = _plan_inputs(
-            farm.site, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR
-        )
+        inputs = _plan_inputs(farm, active.outlook, tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
         inputs = farm.planning.peaks.limited(inputs, site, active.outlook, now, week, reading, stored_kwh)
         guessed = week_to_plan_on(site, week, now, active.policy)
         situation = _situation(farm, candidate, now, guessed, reading, active.outlook)
@@ -242,6 +244,8 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
         wanted_kw = np.maximum(
             wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
         )
+    if farm.stores_only_solar:  # Room that it can't use would raise the price for others.
+        wanted_kw = np.minimum(wanted_kw, week.solar_kw.max(0)[:BID_SPAN])
     bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
     if active.limit:
         bids = replace(bids, absorbs=active.limit.absorbs)
@@ -409,7 +413,7 @@ def _plan(
     """The plan from `interval`, with values for `steps` intervals. It counts on the awards to come."""
     limit, week, reading = active.current_limit, farm.history.week_before(interval), farm.history.at(interval)
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
-    inputs = _plan_inputs(farm.site, active.outlook, tariff, envelope, limit, interval, sold)
+    inputs = _plan_inputs(farm, active.outlook, tariff, envelope, limit, interval, sold)
     known = farm.site, active.outlook, interval, week, reading, farm.stored_kwh
     inputs = farm.planning.peaks.limited(inputs, *known)
     guessed = week_to_plan_on(farm.site, week, interval, active.policy)
@@ -418,7 +422,7 @@ def _plan(
 
 
 def _plan_inputs(
-    site: Site,
+    farm: LocalFarm,
     outlook: RoundInputs | None,
     tariff: tuple[Floats, Floats],
     envelope: OperatingEnvelope,
@@ -438,8 +442,10 @@ def _plan_inputs(
         kept = np.interp(room, SUNNY, (0, 1))
         kept[0] = 1  # The control step stores what can't be exported now, whatever the plan.
         export_price = np.minimum(export_price, kept * export_price)
-    limit_kw = np.minimum(envelope.planned_limit_kw, site_limit_kw(site, outlook, now, DAY))
-    limit_kw = np.minimum(limit_kw, charge_limit_kw(site, outlook, now, DAY))
+    limit_kw = np.minimum(envelope.planned_limit_kw, site_limit_kw(farm.site, outlook, now, DAY))
+    limit_kw = np.minimum(limit_kw, charge_limit_kw(farm.site, outlook, now, DAY))
+    if farm.stores_only_solar:
+        limit_kw = limit_kw.clip(max=0)
     return PlanInputs(tariff[0], export_price, limit_kw, envelope.required_discharge, extra_price)
 
 
@@ -454,6 +460,7 @@ class StandaloneFarm:
     planning: Planning = field(default_factory=Planning)
     scale: Scale = Scale.PROVED
     stored_kwh: float = 0.0
+    stores_only_solar: bool = False
 
     @property
     def unsteered_kw(self) -> float:
