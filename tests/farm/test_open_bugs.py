@@ -1,42 +1,18 @@
-"""A wish that makes no bid, a move that is never heard of, and what the farmer is not told."""
+"""A move that is never heard of, and what the farmer is not told."""
 
 import asyncio
 from urllib.parse import urlsplit
 
-import pytest
 from msgspec.structs import replace
 
-from lowmere.core.grid.arrays import unpack
-from lowmere.core.limits.bids import PRICES
-from lowmere.core.limits.scales import BID_SPAN
-from lowmere.core.protocol.farm.local import bids_for
 from lowmere.core.protocol.live_sum.messages import TickReport
-from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.reason import reason
 from tests.drivers.rig import until
-from tests.farm.rig import CHEAP_FIRST, NOW, Rig, flat
-from tests.farm.test_farmer import keep_full
+from tests.farm.rig import Rig
 from tests.farm.test_reason import in_fallback
-from tests.farm.test_staying_full import FLAT
 from tests.farm.test_weather import answer, served
 from tests.open_bugs import still_open
-
-
-@pytest.mark.parametrize(
-    "prices",
-    [CHEAP_FIRST, pytest.param(FLAT, marks=still_open("its bids are planned for prices alone"))],
-    ids=["cheap now", "flat"],
-)
-async def test_a_battery_that_is_to_keep_full_bids_for_room_that_has_a_price(tmp_path, prices):
-    await keep_full(rig := Rig(tmp_path), 3600)
-    rig.headroom = flat(1)
-    rig.publish(prices=prices)
-    await rig.run(30)
-    machine = (client := rig.program.round_client).machine
-    active = machine.limits.active_limits(client.moment())
-    bids = bids_for(machine.battery, STARTING_POLICY, NOW, rig.stored_kwh, active)
-    assert unpack(bids.kw).reshape(-1, BID_SPAN)[PRICES > 0].any()
 
 
 @still_open("the limit on the farm's mean draw does not carry its cause")

@@ -105,6 +105,7 @@ class LocalFarm(Protocol):
     planning: Planning
     scale: Scale
     stored_kwh: float
+    keeps_full: bool
 
     @property
     def site(self) -> Site:
@@ -217,7 +218,7 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     """The farm's bids from interval `now`, planned with the candidate's parameters and the `active` prices.
 
     In shadow mode, or with load that may be hidden, it bids nothing. With no prices it bids only for room
-    that is free, to refill its backup or to keep full.
+    that is free, to refill its backup. To keep full, it bids at every price for what fills it in an hour.
     """
     site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
     week, parameters = history.week_before(now), _parameters(farm, candidate)
@@ -244,6 +245,8 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
         wanted_kw = np.maximum(
             wanted_kw, curve.least_kw(most_kw, YIELDS * planned_saving(site, plan, power_kw))
         )
+    if may_charge and farm.keeps_full:
+        wanted_kw = np.maximum(wanted_kw, (site.battery.kwh - stored_kwh) / site.battery.efficiency)
     if farm.stores_only_solar:  # Room that it can't use would raise the price for others.
         wanted_kw = np.minimum(wanted_kw, week.solar_kw.max(0)[:BID_SPAN])
     bids = bounded_bids(site, week, now, claim_kwh, headroom, wanted_kw)
@@ -460,6 +463,7 @@ class StandaloneFarm:
     planning: Planning = field(default_factory=Planning)
     scale: Scale = Scale.PROVED
     stored_kwh: float = 0.0
+    keeps_full: bool = False
     stores_only_solar: bool = False
 
     @property
