@@ -27,3 +27,11 @@ The floor travels as a `ChargeLimit` with no branch. A new field would have chan
 ## What it leaves
 
 Two farms with small panels that are both far above their usual peaks can still overload a branch with no sum. So can load beyond any declared peak. Several sunny farms may each generate the whole need, so more can be exported than was needed.
+
+## Why two of those stay
+
+Both were looked at again. In each, a fixed limit on solar has to serve a load that nothing measures at the time.
+
+**A site's own limit on import, once its computer has failed.** The inverter then holds one figure, F. With the load anywhere from `least` to `most`, the import limit needs F ≥ `most` − limit, and the export share needs F ≤ `least` + share. If the load's range is wider than the limit and the share together, no F keeps both. Operating envelopes are often that narrow. The higher F would pass the export limit on every sunny noon for which the controller is stopped, and the lower passes the import limit only while the load alone is over it. The lower is kept. A hybrid with no timer has the same conflict, with its discharge in place of the sun.
+
+**Two rare peaks on a branch with no sum.** A farm's demand in any quarter-hour of last week was at most seven times its usual peak there, so that was tried on paper as a bound under the declared peak. For a dairy whose noon load is a seventh of its milking or more, it is the declared peak, which is the option rejected above.
