@@ -70,3 +70,16 @@ A second round of the model, on the product's own code, had a mean of .820. Noth
 Without a demand charge, a week of 16 homes was dispatched identically before and after. With one, a farm's round and four plans took 5.7 ms an hour against 5.2, as means of three runs. The process has 1.8 MB more compiled code, of 180, and the month's draws take 12 KB.
 
 The real farm's program, on a load that jumps between 10 and 65 kW six times a quarter-hour, kept under a peak of 40 kW with a battery up to 6 s late. The highest of 28 quarter-hours was 40.25 at 15 s, and 40.59 at 30 s.
+
+## Odd days
+
+[One odd day raised the next month's charge](../fixes/farm/peaks-that-were-not-paid-for.md), so the levels are now chosen without days whose peak is over 1.5 times the median day's. That figure was set by judgement, and no other was tried. Dropping the worst day always would leave two odd days as bad as one was.
+
+With no meter, 70% of sites on a charge, and an outside scorer, in one run each:
+
+| share of the optimum | before | after |
+|---|---|---|
+| 29 businesses in January | 0.652 | 0.655 |
+| 24 Swiss homes in autumn | 0.786 | 0.785 |
+
+Neither had a breach, or a farm that was worse off. The charges held at all hours, so these say nothing of the fix for weekdays. A day at under 1.5 times the median can still set the level.
