@@ -80,7 +80,7 @@ async def test_the_farms_of_a_small_co_op_do_not_wait(failure):
 
 
 async def test_a_farm_that_alone_has_lost_its_connection_to_a_relay_that_answers_does_not_wait():
-    assert (await waits_s(ConnectionResetError(), answers=True))[-1] < 2
+    assert (await waits_s(ConnectionResetError(), answers=True))[-1] < 0.3
 
 
 async def test_farms_that_a_relay_sends_away_together_wait_though_it_answers():

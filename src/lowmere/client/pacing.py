@@ -9,6 +9,7 @@ import random
 from collections.abc import Callable
 
 LOOK_S = 1.0  # between looks at whether the farm can still wait
+FIRST_LOOK_S = 0.03  # for the lost relay's answer, since a feeder that has all updates waits for this farm
 
 
 class Pacing:
@@ -39,9 +40,10 @@ class Pacing:
         if not self.can_wait(has_connection=has_connection):
             return
         loop, turn_s = asyncio.get_running_loop(), self.turn_s(has_connection=has_connection)
-        is_alone = self.ask_relay(lost) if lost else bool
+        is_alone, look_s = (self.ask_relay(lost), FIRST_LOOK_S) if lost else (bool, LOOK_S)
         while (left_s := turn_s - loop.time()) > 0 and self.can_wait(has_connection=has_connection):
-            await asyncio.sleep(min(left_s, LOOK_S))
+            await asyncio.sleep(min(left_s, look_s))
+            look_s = min(1.5 * look_s, LOOK_S)
             if is_alone():
                 break
         self.within_s = 0.0
