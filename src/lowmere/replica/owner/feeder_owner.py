@@ -155,6 +155,7 @@ class Owner:
             self.clock_check.first_round_ever = 0 if head or entries else stored.gap.first_round
             config, history = self._config_of(stored), (head, entries, stored.gap.first_round, stored.gap.end)
             machine = RoundMachine(self._now(), config, self._own, *history, self.live_loop.measured)
+            machine.participants.find_silent = lambda: self.datagrams.routes.silent
             await self._changes.take_orders(machine)
             await self._begin(machine)
             await self._changes.take(machine)
