@@ -90,6 +90,8 @@ async def test_a_join_whose_answer_was_lost_can_be_run_again(coop, monkeypatch):
     assert "another token" in refusal(coop.token("lost-2"), folder)
     assert refusal(token, folder) is None
     assert await coop.admits(read_farm_config(folder / "farm.toml"))
+    listed = coop.run("farm", "status", folder / "farm.toml", "--sent").stdout
+    assert listed.count(" Application to ") == 2 and "site_id lost-1" in listed and "tls_key " in listed
 
 
 def test_void_tokens_are_refused(coop, tmp_path):

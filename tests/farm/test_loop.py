@@ -246,7 +246,7 @@ async def test_a_message_that_left_meanwhile_is_listed_once(rig, fault, is_kille
 
 async def test_the_live_sums_ticks_share_one_record_for_each_write_and_are_all_counted(rig):
     writer, share = BufferedWriter(rig.logbook, rig), Share(1, 7, 9, bytes(28), bytes(8))
-    reports = [TickReport(n, 1, (share,), int(n == 30)) for n in range(36)]
+    reports = [TickReport(n, 1, (share,), int(n == 30), is_doubted=n > 33) for n in range(36)]
     for report in reports:
         rig.time_s += 10
         assert await writer.note_sent("host:1", report) and await writer.note_sent(
@@ -257,7 +257,8 @@ async def test_the_live_sums_ticks_share_one_record_for_each_write_and_are_all_c
     await writer.note_sent("host:1", PadStock(1, SharedPads(bytes(12_000), bytes(396), bytes(96))))
     listed = rig.logbook.messages(None)
     assert [each.kind for each in listed] == ["TickReport", "EntryAnswer"] * 2 + ["PadStock"]
-    assert listed[2].contents == {"messages": 18, "last_tick": 35, "masked_values": 18, "highest_beyond": 1}
+    marks = {"highest_beyond": 1, "doubted": 2}
+    assert listed[2].contents == {"messages": 18, "last_tick": 35, "masked_values": 18} | marks
     assert listed[4].contents["masked"] == "[12000 unreadable bytes]"
     totals = {each.kind: (each.messages, each.size_bytes) for each in rig.logbook.totals()}
     assert totals["TickReport"] == (36, sum(len(encode(each)) for each in reports))

@@ -9,8 +9,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from lowmere.farm import weather
+from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.weather import NoForecast, WeatherConfig, fetch_forecast
+from lowmere.farm.database import FarmDatabase
+from lowmere.farm.weather import NoForecast, WeatherConfig, fetch_forecast, keep_forecasting
+from lowmere.runtime.clock import WallClock
 from tests.farm.rig import Rig
 
 MIDNIGHT_S = 20_000 * 86_400
@@ -88,3 +91,15 @@ def test_a_farm_with_a_weather_table_gets_its_forecast_though_the_first_fetch_fa
 def test_a_bad_weather_table_names_its_key(wrong):
     with pytest.raises(msgspec.ValidationError, match=next(iter(wrong))):
         msgspec.convert({"url": "http://127.0.0.1/", "latitude": 1, "longitude": 1} | wrong, WeatherConfig)
+
+
+def test_each_request_is_listed_as_sent_with_every_value_but_the_key(tmp_path):
+    async def once(config):
+        taken, writer = asyncio.Event(), BufferedWriter(FarmDatabase(tmp_path), WallClock())
+        task = asyncio.create_task(keep_forecasting(config, lambda _: taken.set(), writer.note_sent))
+        await taken.wait()
+        task.cancel()
+
+    _, (query,) = served([answer([0, 0, 400])], once)
+    (sent,) = FarmDatabase(tmp_path).messages(None)
+    assert sent.contents == query | {"apikey": "[hidden]"} and sent.address.endswith("/v1/forecast")

@@ -115,7 +115,7 @@ class FarmApp:
         yield partial(client.ticks.keep_asking_for_lists, ASK_FOR_LISTS_S)
         yield from (self.loop.keep_recalling, self._writer.keep_writing, self.keep_reporting_health)
         if config.weather:
-            yield partial(keep_forecasting, config.weather, self._plan_by)
+            yield partial(keep_forecasting, config.weather, self._plan_by, self._writer.note_sent)
         yield from (self._keep_following_switch, self._keep_judging_scales)
         if self.page:
             yield self.page.run

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from lowmere.client.connection import Connection, Connector
@@ -86,7 +87,7 @@ class BufferedWriter:
         if len(self._entries) > MOST_UNWRITTEN:
             del self._entries[next(iter(self._entries))]
 
-    async def note_sent(self, address: str, message: FromFarm) -> bool:
+    async def note_sent(self, address: str, message: Struct) -> bool:
         """Record a message, and say whether it may be sent: only once that record is on the disk.
 
         A greeting, health report or ping waits only briefly, or a bad disk would end the link. So do the
@@ -189,6 +190,7 @@ class BufferedWriter:
         if isinstance(message, TickReport):
             contents["masked_values"] = contents.get("masked_values", 0) + len(message.shares)
             contents["highest_beyond"] = max(contents.get("highest_beyond", 0), message.beyond)
+            contents["doubted"] = contents.get("doubted", 0) + message.is_doubted
         self._tallies[key] = replace(so_far, size_bytes=so_far.size_bytes + size_bytes, contents=contents)
 
     def _started(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
@@ -236,7 +238,7 @@ class BufferedWriter:
                     del self._entries[entry.means[:2]]
 
 
-def in_plain(message: FromFarm) -> dict[str, Any]:
+def in_plain(message: Struct) -> dict[str, Any]:
     """A message's fields as JSON values. Masked numbers look random, so only their size is given."""
     fields: dict[str, Any] = {name: getattr(message, name) for name in message.__struct_fields__}
     if isinstance(message, Update):

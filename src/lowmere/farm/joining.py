@@ -2,6 +2,7 @@
 
 import secrets
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,9 @@ from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.joining import JOIN_PATH, Admission, Application, Token
 from lowmere.core.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 from lowmere.errors import UserError
+from lowmere.farm.buffered_writer import in_plain
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.database import FarmDatabase, SentMessage
 from lowmere.farm.keys import KeyFiles
 from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import is_claimed
@@ -22,6 +25,7 @@ from lowmere.runtime.config import BadConfig, config_bytes, read_config
 from lowmere.runtime.files import write_atomically
 from lowmere.runtime.pki.tls import TlsFiles
 
+DATA_DIR = "data"
 KEY_FILES = ("secret", "farm.key")
 INSTALLERS_KEYS = (
     "data_dir",
@@ -53,6 +57,7 @@ def join(token_text: str, folder: Path) -> FarmConfig:
                 _check_is_moved(token, config, folder)
             earlier = config or _installer_settings(folder)
             application = _application(token, folder, has_keys=bool(config))
+            _note_sent(token, application, folder / (config.data_dir if config else DATA_DIR))
             config = _settle(token, folder, application.card, _apply(token, application), earlier)
         shutil.rmtree(folder / "joining")
     return config
@@ -121,6 +126,14 @@ def _application(token: Token, folder: Path, has_keys: bool = False) -> Applicat
     return Application(card, tls_key, invitation.claim(card, tls_key))
 
 
+def _note_sent(token: Token, application: Application, data_dir: Path) -> None:
+    """Record the application for `farm status --sent`, before it goes to any of the token's addresses."""
+    make_private_folders(data_dir)
+    size_bytes, address = len(msgspec.json.encode(application)), " or ".join(token.urls)
+    sent = SentMessage(time.time(), address, type(application).__name__, size_bytes, in_plain(application))
+    FarmDatabase(data_dir).set_aside(sent)
+
+
 def _apply(token: Token, application: Application) -> Admission:
     return apply_to(token, JOIN_PATH, application, Admission)
 
@@ -144,7 +157,7 @@ def _settle(
     config = FarmConfig(
         feeder_id=card.feeder_id,
         replicas=admission.replicas,
-        data_dir="data",
+        data_dir=DATA_DIR,
         secret="secret",
         card_signature=card.signature.hex(),
         enrolment_key=admission.enrolment_key.hex(),

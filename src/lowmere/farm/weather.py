@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import asdict
 
 from lowmere.core.control.sun import SunForecast
 from lowmere.core.grid.site import INTERVALS_PER_HOUR
@@ -33,6 +35,23 @@ class WeatherConfig(Struct, frozen=True, forbid_unknown_fields=True):
     api_key: str = ""
 
 
+class WeatherRequest(Struct, frozen=True):
+    """All that the service is told. `apikey` says only whether the key goes with it."""
+
+    latitude: str
+    longitude: str
+    apikey: str
+    hourly: str = "shortwave_radiation"
+    past_days: str = "9"
+    forecast_days: str = "3"
+    timeformat: str = "unixtime"
+
+    @classmethod
+    def of(cls, config: WeatherConfig) -> "WeatherRequest":
+        """With the place to 0.1 degrees."""
+        return cls(f"{config.latitude:.1f}", f"{config.longitude:.1f}", "[hidden]" * bool(config.api_key))
+
+
 class NoForecast(Exception):
     """The service gave no forecast that can be used. The text holds no key."""
 
@@ -47,10 +66,21 @@ class _Answer(Struct):
     hourly: _Hourly
 
 
-async def keep_forecasting(config: WeatherConfig, take: Callable[[SunForecast], None]) -> None:
-    """Pass each new forecast to `take`, until cancelled. After a failure, the last one serves to its end."""
+async def keep_forecasting(
+    config: WeatherConfig,
+    take: Callable[[SunForecast], None],
+    note_sent: Callable[[str, WeatherRequest], Awaitable[bool]],
+) -> None:
+    """Pass each new forecast to `take`, until cancelled. After a failure, the last one serves to its end.
+
+    `note_sent` records each request, and says whether it may be sent.
+    """
+    address = urlsplit(config.url)
+    shown = f"{address.netloc.rpartition('@')[2]}{address.path}"  # without any password
     while True:
         try:
+            if not await note_sent(shown, WeatherRequest.of(config)):
+                raise NoForecast("the request can't be recorded")
             take(await fetch_forecast(config))
             await asyncio.sleep(FETCH_EVERY_S)
         except NoForecast as error:
@@ -59,15 +89,9 @@ async def keep_forecasting(config: WeatherConfig, take: Callable[[SunForecast], 
 
 
 async def fetch_forecast(config: WeatherConfig) -> SunForecast:
-    """The irradiance of the last nine days and the next two. The service is told the place to 0.1 degrees."""
-    query = {
-        "latitude": f"{config.latitude:.1f}",
-        "longitude": f"{config.longitude:.1f}",
-        "hourly": "shortwave_radiation",
-        "past_days": "9",
-        "forecast_days": "3",
-        "timeformat": "unixtime",
-    } | ({"apikey": config.api_key} if config.api_key else {})
+    """The irradiance of the last nine days and the next two."""
+    query = asdict(WeatherRequest.of(config)) | {"apikey": config.api_key}
+    query = {name: value for name, value in query.items() if value}
     body = b""
     try:
         async with (
