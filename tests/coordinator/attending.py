@@ -4,12 +4,12 @@ from weakref import WeakKeyDictionary
 
 from lowmere.core.protocol.datagrams.farm import FarmDatagrams
 from lowmere.core.protocol.datagrams.messages import FarmNames, Sealed
-from lowmere.core.protocol.datagrams.relay import ReplyBook
 from lowmere.core.protocol.datagrams.sealing import NONCE_BYTES, farm_key, farm_name
 from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.relay.machine import RelayMachine
 from lowmere.replica.link.gateway import frame
 from lowmere.replica.link.peer import ShareHolder
+from tests.datagrams.book import Book
 
 RELAY = "sound"
 _RELAYS, _PORTS = WeakKeyDictionary(), WeakKeyDictionary()  # by owner
@@ -19,13 +19,13 @@ class _Port:
     """A relay's datagrams. They all go over farms' connections."""
 
     def __init__(self, fence):
-        self.book = ReplyBook(RELAY.encode(), fence.to_bytes(NONCE_BYTES // 2) + bytes(NONCE_BYTES // 2))
+        self.book = Book(RELAY.encode(), fence.to_bytes(NONCE_BYTES // 2) + bytes(NONCE_BYTES // 2))
 
     def send(self, message, size_bytes):
         if isinstance(message, FarmNames):
             self.book.register(message.feeder_id, message.names)
             return
-        for connection, data in self.book.seal(message):
+        for connection, data in self.book.seal_one(message):
             connection.write(frame(Sealed(data)))
 
 
@@ -56,7 +56,7 @@ async def attend(owner, connection, card, ready=None, relay=None, boot=b""):
                 answer(machine.from_farm, card.site_id, message)
             elif not isinstance(message, Sealed):
                 owner.received(connection, message)
-            elif taken := port.book.take(owner._clock.uptime_s(), message.data, connection, True):
+            elif taken := port.book.take_one(owner._clock.uptime_s(), message.data, connection, True):
                 owner.datagrams.hold(RELAY, [taken[1]])
                 owner.take_datagrams()
     finally:

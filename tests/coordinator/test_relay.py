@@ -1,7 +1,6 @@
 """Three workers and three relays on a model of the store, with farms that stay connected through faults."""
 
 import asyncio
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -134,7 +133,7 @@ async def test_farms_keep_their_connections_for_a_minute_while_their_next_owner_
         for relay in scene.network.relays.values():
             sleep = AsyncMock(side_effect=[None] * beats + [StopAsyncIteration])
             with monkeypatch.context() as patches, pytest.raises(StopAsyncIteration):
-                patches.setattr("lowmere.replica.relay.process.asyncio", SimpleNamespace(sleep=sleep))
+                patches.setattr("lowmere.replica.relay.process.sleep_to_multiple", sleep)
                 await relay.keep_watch()
 
     owner = ownership(scene)

@@ -2,12 +2,12 @@
 
 from lowmere.core.protocol.datagrams.farm import FarmDatagrams
 from lowmere.core.protocol.datagrams.owner import FarmRoutes
-from lowmere.core.protocol.datagrams.relay import ReplyBook
 from lowmere.core.protocol.datagrams.retries import Path
 from lowmere.core.protocol.datagrams.sealing import farm_key, farm_name
 from lowmere.core.protocol.messages import Pong
 from lowmere.core.protocol.signal import SignalReceiver
 from lowmere.core.protocol.signal_messages import STEPS_PER_S, WHOLE, Signal
+from tests.datagrams.book import Book
 
 FEEDER, SITE, RELAYS = "north", "farm-1", "abcde"
 NAME = farm_name(b"cluster", SITE, b"key")
@@ -42,7 +42,7 @@ class Farm:
 class Chain:
     def __init__(self, relays: str = RELAYS) -> None:
         self.farm = Farm(relays=relays)
-        self.books = {relay: ReplyBook(relay.encode(), bytes(12)) for relay in relays}
+        self.books = {relay: Book(relay.encode(), bytes(12)) for relay in relays}
         for book in self.books.values():
             book.register(FEEDER, NAME)
         self.paused: set[str] = set()
@@ -66,7 +66,7 @@ class Chain:
             self.sent.append((now_s, path))
             if path.address in self.paused or (self.drops_udp and not path.is_tls):
                 continue
-            if (taken := self.books[path.address].take(now_s, data, path, path.is_tls)) and self.owner:
+            if (taken := self.books[path.address].take_one(now_s, data, path, path.is_tls)) and self.owner:
                 heard = self.owner.take(now_s + OWNER_AHEAD_S, path.address, [taken[1]])
                 sites.append(heard[0][0] if heard else None)
         return sites
@@ -77,7 +77,9 @@ class Chain:
 
     def replies(self) -> list[bytes]:
         outbox = self.owner.outbox() if self.owner else []
-        return [data for r, each in outbox if r not in self.paused for _, data in self.books[r].seal(each)]
+        return [
+            data for r, each in outbox if r not in self.paused for _, data in self.books[r].seal_one(each)
+        ]
 
     def run(self, from_s: float, until_s: float, signal_phase_s: float | None = 0.5) -> list[float]:
         """Reports at whole tens of seconds, and signals so long after. Returns when it had no fresh one."""

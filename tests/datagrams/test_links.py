@@ -8,7 +8,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.datagrams.messages import Arrivals, FarmNames, Replies
-from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, Sealer, farm_name, key_from_text
+from lowmere.core.protocol.datagrams.relay import ReplyBook
+from lowmere.core.protocol.datagrams.sealing import KEY_HEADER, farm_name, key_from_text
 from lowmere.core.protocol.live_sum.messages import TickReport
 from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.relay.datagram_port import DatagramPort
@@ -49,6 +50,7 @@ class Owner:
             self.heard += [report for _, report, _ in self.datagrams.take()[0]]
         else:
             self.port.from_worker(self, message)
+            self.port.send_replies()
 
     def signal(self) -> None:
         self.datagrams.signal([([SITE], signal_at(0, self.fence))])
@@ -111,14 +113,14 @@ async def test_a_connection_carries_no_other_farms_datagram(port):
 
 @still_open("a relay that has more ticks than time sheds no feeder, so all are late")
 async def test_a_relay_whose_datagrams_fill_its_time_serves_some_feeders_whole(port, monkeypatch):
-    now_s, heard, open_request = 0.0, [], Sealer.open_request
+    now_s, heard, take = 0.0, [], ReplyBook.take
 
-    def open_slowly(sealer: Sealer, data: bytes) -> bytes | None:
+    def open_slowly(*arguments):
         nonlocal now_s
         now_s += 4.0
-        return open_request(sealer, data)
+        return take(*arguments)
 
-    monkeypatch.setattr(Sealer, "open_request", open_slowly)
+    monkeypatch.setattr(ReplyBook, "take", open_slowly)
     port._uptime_s, farms = lambda: now_s, {site_id: Farm() for site_id in "abcd"}
     link = Mock(send=lambda batch, size: heard.append(batch.feeder_id))
     for site_id, farm in farms.items():  # Each is a feeder.

@@ -207,7 +207,7 @@ def test_a_relay_has_failed_only_if_others_answered_a_probe_long_ago_and_it_has_
     for path, data in chain.farm.machine.outbox():
         if path.address in trips_s:
             chain.farm.hear(
-                10 + trips_s[path.address], chain.books[path.address].take(10.0, data, path, False)
+                10 + trips_s[path.address], chain.books[path.address].take_one(10.0, data, path, False)
             )
     assert sorted(chain.farm.machine.probes.better_than(10 + after_s, "a")) == better
 

@@ -6,8 +6,9 @@ import pytest
 
 from lowmere.core.control.grant import LIFE_S, NO_SIGNAL
 from lowmere.core.protocol.codec import encode
+from lowmere.core.protocol.datagrams.boots import REQUESTS_PER_TICK
 from lowmere.core.protocol.datagrams.owner import OTHER_BOOT_S
-from lowmere.core.protocol.datagrams.relay import KEPT_S, REQUESTS_PER_TICK
+from lowmere.core.protocol.datagrams.relay import KEPT_S
 from lowmere.core.protocol.datagrams.retries import Path
 from lowmere.core.protocol.datagrams.sealing import farm_key, farm_name, with_any_key
 from lowmere.core.protocol.live_sum.messages import TickTiming
@@ -69,20 +70,20 @@ def test_a_lower_fence_counts_again_once_the_grant_has_lapsed_as_after_a_restore
 
 def test_a_report_that_is_sent_a_thousand_times_gets_one_reply_at_its_first_address(chain):
     ((_, data),), book = chain.farm.report(30), chain.books["a"]
-    taken = [book.take(30 + copy / 10, data, f"address {copy}", False) for copy in range(1000)]
+    taken = [book.take_one(30 + copy / 10, data, f"address {copy}", False) for copy in range(1000)]
     assert taken[1:] == [None] * 999
     chain.owner.take(30 + OWNER_AHEAD_S, "a", [taken[0][1]])
     chain.signal(31)
-    assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal(replies)] == ["address 0"]
+    assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal_one(replies)] == ["address 0"]
 
 
 def test_a_retry_has_a_new_nonce_and_is_answered_at_its_own_address(chain):
     book = chain.books["a"]
     for address in "before", "after its router restarted":
         ((_, data),) = chain.farm.report(30)
-        chain.owner.take(30 + OWNER_AHEAD_S, "a", [book.take(30, data, address, False)[1]])
+        chain.owner.take(30 + OWNER_AHEAD_S, "a", [book.take_one(30, data, address, False)[1]])
     chain.signal(31)
-    assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal(replies)] == [address]
+    assert [to for _, replies in chain.owner.outbox() for to, _ in book.seal_one(replies)] == [address]
 
 
 def test_a_relay_takes_six_requests_from_a_farm_in_a_tick_in_any_order(chain):
@@ -120,7 +121,7 @@ def test_a_feeders_next_owner_takes_back_names_that_a_revoked_replica_gave_anoth
     (book := chain.books["a"]).register("elsewhere", NAME)
     book.register(FEEDER, NAME)
     ((path, data),) = chain.farm.report(30)
-    assert book.take(30, data, path, False)[0] == FEEDER
+    assert book.take_one(30, data, path, False)[0] == FEEDER
 
 
 def test_junk_and_names_that_no_register_admits_are_not_taken(chain):
@@ -129,9 +130,9 @@ def test_junk_and_names_that_no_register_admits_are_not_taken(chain):
     other_key = Farm()
     other_key.machine.use_keys({"a": farm_key(b"a", farm_name(b"cluster", SITE, b"a thief's key"))})
     ((_, unregistered),) = other_key.report(30)
-    assert not any(book.take(30, data, "", False) for data in [*junk, unregistered])
+    assert not any(book.take_one(30, data, "", False) for data in [*junk, unregistered])
     book.register(FEEDER, with_any_key(NAME))
-    assert book.take(30, unregistered, "", False)
+    assert book.take_one(30, unregistered, "", False)
 
 
 def test_a_relay_keeps_serving_a_feeder_with_no_owner_and_replays_it_to_the_next(chain):
@@ -188,7 +189,7 @@ def test_every_replica_that_runs_tells_a_farm_its_lists_number_with_no_owner(cha
     chain.farm.machine.ask_for_lists(30)
     for path, data in chain.farm.machine.outbox():
         if path.address != "e":
-            chain.farm.hear(30, chain.books[path.address].take(30, data, path, False))
+            chain.farm.hear(30, chain.books[path.address].take_one(30, data, path, False))
     assert chain.farm.machine.list_numbers == {"a": 0, "b": 0, "c": 7, "d": 0}
 
 

@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.core.protocol.codec import Malformed
-from lowmere.core.protocol.datagrams.relay import ReplyBook
 from lowmere.core.protocol.outcome import sign, verify_earlier
 from lowmere.farm import rotation
 from lowmere.farm.config import read_farm_config
@@ -20,6 +19,7 @@ from lowmere.farm.keys import KeyFiles, Rotations
 from lowmere.provision.operator import read_operator_config, trusted_der
 from lowmere.store.etcd.connections import MAX_ANONYMOUS
 from lowmere.store.etcd.sockets import apply_limits
+from tests.datagrams.book import Book
 from tests.datagrams.chain import FEEDER, NAME, Farm
 from tests.deployment.coop import in_background
 from tests.deployment.test_revoked_keys import Theft
@@ -104,6 +104,6 @@ def test_a_flood_of_etcds_port_from_a_replicas_own_address_loses_its_excess():
 def test_a_relay_that_has_restarted_does_not_take_an_old_datagram_again():
     ((_, recorded),), taken = Farm(b"boot-one", relays="a").report(0), []
     for start in range(2):
-        (book := ReplyBook(b"a", bytes([start]) * 12)).register(FEEDER, NAME)
-        taken.append(bool(book.take(0, recorded, "an address", False)))
+        (book := Book(b"a", bytes([start]) * 12)).register(FEEDER, NAME)
+        taken.append(bool(book.take_one(0, recorded, "an address", False)))
     assert taken == [True, False]

@@ -8,13 +8,14 @@ import contextlib
 import gc
 import os
 import signal
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
 
 from lowmere.compile_cache import survive_a_bad_cache
 from lowmere.core.live.ledger import warm_up_ledger
 from lowmere.core.protocol.live_sum.farm import warm_up_live_sum
+from lowmere.core.secagg.proof import warm_up_proofs
 from lowmere.replica.api.server import Api
 from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.history import keep_history
@@ -22,6 +23,7 @@ from lowmere.replica.openadr.follower import follow_network_operator
 from lowmere.replica.outside_copy import keep_copy
 from lowmere.replica.prices.fetcher import fetch_prices
 from lowmere.replica.processes import Body, Child, PlannedStop, keep_running
+from lowmere.replica.relay.datagram_port import warm_up_datagrams
 from lowmere.replica.relay.process import Relay
 from lowmere.replica.signer.signing import run_signer
 from lowmere.replica.start_gate import NO_QUORUM, pass_gate
@@ -137,15 +139,19 @@ async def _serve(
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
         for index in range(config.workers):
             start(f"worker-{index}", partial(work, config, index), PATIENT_LOOKS, _compile)
-            start(f"relay-{index}", partial(relay, config, index), PROMPT_LOOKS, _compile)
+            start(f"relay-{index}", partial(relay, config, index), PROMPT_LOOKS, _compile_relay)
         start("signer", partial(sign, config), PROMPT_LOOKS)
 
 
-def _compile() -> None:
+def _compile_relay() -> None:
+    _compile((warm_up_proofs, warm_up_datagrams))
+
+
+def _compile(warm_ups: Iterable[Callable[[], None]] = (warm_up_live_sum, warm_up_ledger)) -> None:
     """A worker that loaded its compiled code in its first check would miss heartbeats, and be deposed."""
     survive_a_bad_cache()
-    warm_up_live_sum()
-    warm_up_ledger()
+    for warm_up in warm_ups:
+        warm_up()
     gc.collect()
     gc.freeze()  # No later collection need walk the modules and the compiler.
     gc.set_threshold(*COLLECTOR_THRESHOLDS)

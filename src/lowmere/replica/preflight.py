@@ -8,6 +8,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from lowmere.core.protocol.codec import Malformed, decode
+from lowmere.core.protocol.datagrams.cipher import load_cipher
 from lowmere.core.protocol.replica_list import verify_list
 from lowmere.replica.config import OpenAdrConfig, ReplicaConfig
 from lowmere.replica.signer.signing import read_credentials
@@ -34,6 +35,7 @@ MAX_FOUNDING_BYTES = 2**29  # several times the rosters of the largest co-op tha
 
 def check_replica(config: ReplicaConfig) -> None:
     """Check a replica's keys, folders and ports. Raises BadConfig, naming the setting."""
+    load_cipher()
     _check_keys(config)
     _check_store(config.member)
     _check_ports(config)

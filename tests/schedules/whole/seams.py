@@ -82,7 +82,8 @@ def simulated(loop: NetworkLoop, store: Store, start_s: float) -> Iterator[None]
     patches += [
         patch("aiohappyeyeballs.start_connection", loop.dial),
         patch("lowmere.replica.link.admission.accept_tls", accept_tls),
-        patch.multiple("lowmere.runtime.udp", listen=loop.udp.listen, client=loop.udp.client),
+        patch("lowmere.runtime.udp.client", loop.udp.client),
+        patch("lowmere.runtime.udp_port.listen", loop.udp.listen),
         patch("lowmere.farm.usual_boot.BOOT_ID", boot_id),
         patch.object(FarmDatabase, "write", write_and_date),
         patch("lowmere.farm.pending.PendingFile._sync", lambda *_: None),  # The real power is never cut.

@@ -5,27 +5,27 @@ import itertools
 import random
 from collections import Counter
 from collections.abc import Callable, Iterator
+from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
-from lowmere.runtime.udp import Source
+from lowmere.core.protocol.datagrams.batch import Datagrams
+from lowmere.runtime.udp_port import NO_SOCKET
 from tests.schedules.whole.machines import PROCESS, Machine
 
 if TYPE_CHECKING:
     from tests.schedules.whole.network import NetworkLoop
 
 FIRST_CLIENT_PORT = 40_000
+Take = Callable[[bytes, tuple[str, int]], None]  # a datagram, and the address that it came from
 LATEST_S = 30.0  # by which a late datagram comes; later than a grant lasts
 
 
 class Port:
     """One socket. A paused process reads what has come once it wakes."""
 
-    def __init__(self, udp: "Udp", number: int, take: Callable[[bytes, Source], None]) -> None:
-        self.process, self.take, self._udp = PROCESS.get(), take, udp
+    def __init__(self, number: int, take: Take) -> None:
+        self.process, self.take = PROCESS.get(), take
         self.address = self.process.machine.host, number
-
-    def sendmsg(self, parts: list[bytes], reached: list, flags: int, address: tuple[str, int]) -> None:
-        self._udp.send(self, address, b"".join(parts))
 
 
 class Udp:
@@ -37,8 +37,22 @@ class Udp:
         self._lines: dict[tuple[str, str], tuple[random.Random, float]] = {}  # with each one's latency
 
     @contextlib.contextmanager
-    def listen(self, host: str, number: int, take: Callable[[bytes, Source], None]) -> Iterator[Port]:
-        port = Port(self, number, take)
+    def listen(self, host: str, number: int, take: Callable[[Datagrams], None]) -> Iterator[SimpleNamespace]:
+        def take_one(data: bytes, address: tuple[str, int]) -> None:
+            take(
+                Datagrams.of([(bytes([NO_SOCKET + 1]) + address[1].to_bytes(4) + address[0].encode(), data)])
+            )
+
+        def send(datagrams: Datagrams) -> None:
+            for sender, data in datagrams.each(datagrams.senders[:, 0] != NO_SOCKET):
+                self.send(port, (sender[5:].rstrip(b"\0").decode(), int.from_bytes(sender[1:5])), data)
+
+        with self._open(number, take_one) as port:
+            yield SimpleNamespace(send=send, is_paused=False, has_room=False, set_paused=bool)
+
+    @contextlib.contextmanager
+    def _open(self, number: int, take: Take) -> Iterator[Port]:
+        port = Port(number, take)
         self._ports[port.address] = port
         try:
             yield port
@@ -48,7 +62,7 @@ class Udp:
 
     @contextlib.contextmanager
     def client(self, take: Callable[[bytes], None]) -> Iterator[Callable[[str, int, bytes], None]]:
-        with self.listen("", next(self._numbers), lambda data, _: take(data)) as port:
+        with self._open(next(self._numbers), lambda data, _: take(data)) as port:
             yield lambda ip, number, data: self.send(port, (ip, number), data)
 
     def send(self, sender: Port, address: tuple[str, int], data: bytes) -> None:
@@ -69,5 +83,4 @@ class Udp:
         ends = sender.process.machine, port.process.machine
         is_blocked = any(self.blocked[machine] for machine in ends)
         if not is_blocked and self._loop.can_reach(*ends, min(address[1], sender.address[1])):
-            source = Source(port, sender.address, [])
-            self._loop.call_soon(port.take, data, source, context=port.process.context)
+            self._loop.call_soon(port.take, data, sender.address, context=port.process.context)

@@ -1,14 +1,17 @@
 """A relay's datagrams: a `ReplyBook`, joined to its UDP port and to the links to feeders' owners."""
 
 import asyncio
+import itertools
 import logging
 import secrets
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NoReturn
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
+from lowmere.core.protocol.datagrams.batch import SENDER_BYTES, Datagrams
 from lowmere.core.protocol.datagrams.messages import Arrival, Arrivals, FarmNames, Replies, Sealed
-from lowmere.core.protocol.datagrams.relay import KEPT_S, ReplyBook
+from lowmere.core.protocol.datagrams.relay import KEPT_S, ReplyBook, warm_up_book
 from lowmere.core.protocol.datagrams.sealing import (
     KEY_HEADER,
     NONCE_BYTES,
@@ -21,7 +24,7 @@ from lowmere.replica.config import ReplicaConfig
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.coalescing import Coalescer
 from lowmere.replica.link.gateway import PeerSocket, frame
-from lowmere.runtime import udp
+from lowmere.runtime import udp_port
 from lowmere.runtime.pki.authority import load_key
 from lowmere.runtime.timers import until_multiple_s
 
@@ -39,10 +42,15 @@ class DatagramPort:
         self._cluster_key = bytes.fromhex(config.cluster_key)
         # The replica list names this key, so what is derived from it ends with the replica's listing.
         self._secret = load_key(Path(config.farm_tls.key)).private_numbers().private_value.to_bytes(32)
-        self._book = ReplyBook[udp.Source | PeerSocket](self._secret, secrets.token_bytes(NONCE_BYTES))
+        self._book = ReplyBook(self._secret, secrets.token_bytes(NONCE_BYTES))
         self._claims: dict[Link, dict[str, FarmNames]] = {}  # by worker and feeder
         self._owners: dict[str, tuple[Link, int]] = {}  # by feeder: the highest claim, with its fence
         self._waiting: dict[str, list[Arrival]] = {}  # by feeder, until `flush`
+        self._is_holding = False
+        self._udp: udp_port.UdpPort | None = None
+        self._numbers = itertools.count()
+        self._senders = WeakKeyDictionary[PeerSocket, bytes]()  # what stands for a connection in the book
+        self._connections = WeakValueDictionary[bytes, PeerSocket]()  # by that
         self.coalescer = Coalescer()  # of the whole relay
 
     async def run(self) -> NoReturn:
@@ -50,8 +58,10 @@ class DatagramPort:
         is_logged = False
         while True:
             try:
-                with udp.listen(*self._address, self.take):
-                    await self._keep_sweeping()
+                with udp_port.listen(*self._address, self._take_all) as self._udp:
+                    while True:
+                        await asyncio.sleep(KEPT_S)
+                        self._book.forget_idle()
             except OSError as error:
                 if not is_logged:
                     log.error("can't listen on UDP port %d, so farms use TLS: %s", self._address[1], error)
@@ -67,21 +77,15 @@ class DatagramPort:
         """Tell the farms that ask of this replica list."""
         self._book.list_number = number
 
-    def take(self, data: bytes, sender: udp.Source | PeerSocket) -> None:
-        """Take a datagram, from either transport. A connection carries only its own farm's."""
-        is_over_tls = not isinstance(sender, udp.Source)
-        if not isinstance(sender, udp.Source) and not header_of(data).startswith(
-            farm_name(self._cluster_key, sender.site_id, sender.fingerprint)
+    def take(self, data: bytes, connection: PeerSocket) -> None:
+        """Take a datagram that has come over TLS. A connection carries only its own farm's."""
+        if header_of(data).startswith(
+            farm_name(self._cluster_key, connection.site_id, connection.fingerprint)
         ):
-            return
-        taken = self._book.take(self._uptime_s(), data, sender, is_over_tls)
-        if isinstance(taken, bytes):
-            _send(sender, taken)
-        elif taken and taken[0] in self._owners:
-            if not self._waiting:
-                asyncio.get_running_loop().call_later(until_multiple_s(self.coalescer.hold_s()), self.flush)
-            self.coalescer.note_message()
-            self._waiting.setdefault(taken[0], []).append(taken[1])
+            if not (sender := self._senders.get(connection)):
+                sender = bytes([udp_port.NO_SOCKET]) + next(self._numbers).to_bytes(SENDER_BYTES - 1)
+                self._senders[connection], self._connections[sender] = sender, connection
+            self._take_all(Datagrams.of([(sender, data)]), is_over_tls=True)
 
     def flush(self) -> None:
         """Send the owners all that they have yet to hear."""
@@ -95,8 +99,21 @@ class DatagramPort:
             self._claims.setdefault(link, {})[message.feeder_id] = message
             self._route(message.feeder_id)
         elif self._owners.get(message.feeder_id) == (link, message.fence):
-            for sender, data in self._book.seal(message):
-                _send(sender, data)
+            if not self._book.unsealed:  # Those of all the feeders in a link's batch are sealed together.
+                asyncio.get_running_loop().call_soon(self.send_replies)
+            self._book.unsealed.append(message)
+
+    def send_replies(self) -> None:
+        """Seal and send the replies that are waiting."""
+        if not self._book.unsealed:
+            return
+        sealed = self._book.seal()
+        if self._udp:
+            self._udp.send(sealed)
+        if self._connections:
+            for sender, data in sealed.each(sealed.senders[:, 0] == udp_port.NO_SOCKET):
+                if connection := self._connections.get(sender):
+                    connection.write(frame(Sealed(data)))
 
     def keep_only(self, link: Link, fences: Mapping[str, int]) -> None:
         """Forget a worker's claims, but for these. Their feeders' names and reports stay."""
@@ -106,7 +123,35 @@ class DatagramPort:
         for feeder_id in sorted(claims.keys() - kept.keys()):
             self._route(feeder_id)
 
+    def _take_all(self, datagrams: Datagrams, is_over_tls: bool = False) -> None:
+        for feeder_id, arrivals in self._book.take(self._uptime_s(), datagrams, is_over_tls).items():
+            if feeder_id in self._owners:
+                self._waiting.setdefault(feeder_id, []).extend(arrivals)
+        self.send_replies()
+        if self._waiting and not self._is_holding:
+            self._hold()
+        if self._waiting and not (self._udp and self._udp.is_paused):
+            self.coalescer.note_message()
+
+    def _hold(self) -> None:
+        """Wait for more datagrams. If there is room they wait in the kernel, and don't wake the relay."""
+        self._is_holding, hold_s = True, self.coalescer.hold_s()
+        asyncio.get_running_loop().call_later(until_multiple_s(hold_s), self._end_hold)
+        if self._udp:
+            self._udp.set_paused(hold_s > 0 and self._udp.has_room)
+
+    def _end_hold(self) -> None:
+        self._is_holding = False
+        try:
+            if self._udp and self._udp.is_paused:
+                self._udp.read()  # If more have come, that begins the next hold.
+            self.flush()
+        finally:
+            if self._udp and not self._is_holding:
+                self._udp.set_paused(False)
+
     def _route(self, feeder_id: str) -> None:
+        self.send_replies()  # None of an earlier owner's may follow our answer to the next one's `Resume`.
         claims = [
             (link, claimed[feeder_id]) for link, claimed in self._claims.items() if feeder_id in claimed
         ]
@@ -125,16 +170,8 @@ class DatagramPort:
             link, fence = self._owners[feeder_id]
             link.send(Arrivals(feeder_id, fence, arrivals), ARRIVAL_BYTES * len(arrivals))
 
-    async def _keep_sweeping(self) -> NoReturn:
-        while True:
-            feeder_ids = self._book.feeder_ids()
-            for feeder_id in feeder_ids or [""]:
-                await asyncio.sleep(KEPT_S / max(len(feeder_ids), 1))
-                self._book.forget_idle(feeder_id)
 
-
-def _send(sender: udp.Source | PeerSocket, data: bytes) -> None:
-    if isinstance(sender, udp.Source):
-        sender.send(data)
-    else:
-        sender.write(frame(Sealed(data)))
+def warm_up_datagrams() -> None:
+    """Compile all that a `DatagramPort` runs, or load it from the cache."""
+    warm_up_book()
+    udp_port.warm_up_port()

@@ -118,7 +118,7 @@ class Relay:
     async def keep_watch(self) -> NoReturn:
         """Follow the replica list, and send away farms whose owner can't be reached from here."""
         while True:
-            await asyncio.sleep(max(self._beat_s, LEAST_BEAT_S))
+            await sleep_to_multiple(max(self._beat_s, LEAST_BEAT_S))
             self.datagrams.follow_list(self._kept.refresh().number)
             farms = sum(len(feeder.farms) for feeder in self._feeders.values())
             self._pings.review(time.monotonic(), farms, self._window.rate.bytes_per_s)

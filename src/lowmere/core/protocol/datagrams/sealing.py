@@ -26,9 +26,9 @@ FORMAT = b"\x01"
 KEY_HEADER = "Lowmere-Datagram-Key"  # in a relay's answer to a farm's request for a WebSocket
 NAME_BYTES, NONCE_BYTES, BOOT_BYTES = 16, 12, 8
 MAX_DATAGRAM_BYTES = 1232  # what IPv6's smallest packet holds
-_SITE_BYTES, _KEY_BYTES, _HINT_BYTES = 8, 16, 2
-_HEADER_END = len(FORMAT) + NAME_BYTES + NONCE_BYTES
-_NONCE_END = len(FORMAT) + NONCE_BYTES
+_SITE_BYTES, KEY_BYTES, HINT_BYTES, TAG_BYTES = 8, 16, 2, 16
+HEADER_END = len(FORMAT) + NAME_BYTES + NONCE_BYTES
+NONCE_END = len(FORMAT) + NONCE_BYTES
 _ANY_KEY = bytes(NAME_BYTES - _SITE_BYTES)
 _PURPOSE = b"lowmere datagram keys"
 # A header's name, boot and counter.
@@ -41,7 +41,7 @@ class FarmKey(Struct, frozen=True, array_like=True):
     """What a replica gives a farm: its name in datagrams, and both directions' keys."""
 
     name: Annotated[bytes, Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
-    secret: Annotated[bytes, Meta(min_length=2 * _KEY_BYTES, max_length=2 * _KEY_BYTES)]
+    secret: Annotated[bytes, Meta(min_length=2 * KEY_BYTES, max_length=2 * KEY_BYTES)]
 
 
 def farm_name(cluster_key: bytes, site_id: str, fingerprint: bytes) -> bytes:
@@ -57,7 +57,7 @@ def with_any_key(name: bytes) -> bytes:
 
 def farm_key(replica_secret: bytes, name: bytes) -> FarmKey:
     """The keys that a replica shares with the farm of this name."""
-    return FarmKey(name, HKDF(SHA256(), 2 * _KEY_BYTES, None, _PURPOSE + name).derive(replica_secret))
+    return FarmKey(name, HKDF(SHA256(), 2 * KEY_BYTES, None, _PURPOSE + name).derive(replica_secret))
 
 
 def key_as_text(key: FarmKey) -> str:
@@ -74,57 +74,43 @@ def key_from_text(text: str) -> FarmKey | None:
 
 
 def header_of(data: bytes) -> bytes:
-    """The name and the nonce of a farm's datagram, neither of them verified. Empty if it is none."""
-    is_sound = _HEADER_END < len(data) <= MAX_DATAGRAM_BYTES and data.startswith(FORMAT)
-    return data[len(FORMAT) : _HEADER_END] if is_sound else b""
+    """The name and the nonce of a farm's datagram, neither of them verified."""
+    return data[len(FORMAT) : HEADER_END]
 
 
 def hint_of(nonce: bytes) -> bytes:
     """What a reply shows of the nonce that it answers."""
-    return nonce[-_HINT_BYTES:]
+    return nonce[-HINT_BYTES:]
 
 
 def hint_in(reply: bytes) -> bytes:
     """Which nonce a reply claims to answer."""
-    return reply[_NONCE_END : _NONCE_END + _HINT_BYTES]
+    return reply[NONCE_END : NONCE_END + HINT_BYTES]
 
 
 def nonce_in(reply: bytes) -> bytes:
     """A reply's own nonce, which its relay gives no other."""
-    return reply[len(FORMAT) : _NONCE_END]
+    return reply[len(FORMAT) : NONCE_END]
 
 
 class Sealer:
-    """Seals and opens the datagrams of one farm and one replica. No nonce may be used twice."""
+    """A farm's end of its datagrams with one replica; `boots.py` is the other. No nonce may be used twice."""
 
     __slots__ = "_name", "_to_farm", "_to_relay"
 
     def __init__(self, key: FarmKey) -> None:
         self._name = key.name
-        self._to_relay, self._to_farm = AESGCM(key.secret[:_KEY_BYTES]), AESGCM(key.secret[_KEY_BYTES:])
+        self._to_relay, self._to_farm = AESGCM(key.secret[:KEY_BYTES]), AESGCM(key.secret[KEY_BYTES:])
 
     def seal_request(self, nonce: bytes, contents: bytes) -> bytes:
         """A farm's datagram."""
         clear = FORMAT + self._name + nonce
         return clear + self._to_relay.encrypt(nonce, contents, clear)
 
-    def open_request(self, data: bytes) -> bytes | None:
-        """The contents of a datagram that has a header; None unless this farm sealed it."""
-        clear = data[:_HEADER_END]
-        try:
-            return self._to_relay.decrypt(clear[-NONCE_BYTES:], data[_HEADER_END:], clear)
-        except InvalidTag:
-            return None
-
-    def seal_reply(self, nonce: bytes, answered: bytes, contents: bytes) -> bytes:
-        """A relay's reply to the datagram whose nonce was `answered`."""
-        clear = FORMAT + nonce + answered[-_HINT_BYTES:]
-        return clear + self._to_farm.encrypt(nonce, contents, clear + answered)
-
     def open_reply(self, answered: bytes, data: bytes) -> bytes | None:
         """The contents of a reply; None unless this replica sealed it for the nonce `answered`."""
-        clear, sealed = data[: _NONCE_END + _HINT_BYTES], data[_NONCE_END + _HINT_BYTES :]
+        clear, sealed = data[: NONCE_END + HINT_BYTES], data[NONCE_END + HINT_BYTES :]
         try:
-            return self._to_farm.decrypt(clear[len(FORMAT) : _NONCE_END], sealed, clear + answered)
+            return self._to_farm.decrypt(clear[len(FORMAT) : NONCE_END], sealed, clear + answered)
         except (InvalidTag, ValueError):  # The second is for a nonce that is cut short.
             return None
