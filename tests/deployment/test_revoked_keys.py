@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import socket
 import ssl
 import threading
 import urllib.request
@@ -104,6 +105,20 @@ def test_a_colleague_hears_of_the_revocation_first_and_remembers_it(tmp_path, is
         theft.honest.close()
         with pytest.raises(Unavailable, match="not in the replica list"):
             run_in(theft.colleague)
+    assert theft.tokens == ["b"]
+
+
+@pytest.mark.real_time
+def test_a_command_passes_over_a_replica_that_hangs_while_most_answer(tmp_path, monkeypatch):
+    monkeypatch.setattr("lowmere.operator.connection.CONNECT_S", 3600)
+    monkeypatch.setattr("lowmere.operator.revoked_keys.MAJORITY_S", 3600)
+    with contextlib.ExitStack() as stack:
+        theft, paused = Theft(tmp_path, stack), stack.enter_context(socket.create_server((LOOPBACK, 0)))
+        toml = theft.colleague / "operator.toml"
+        first, *_, down = read_operator_config(toml).replicas
+        text = toml.read_text().replace(f'"{first}"', f'"https://{LOOPBACK}:{paused.getsockname()[1]}"')
+        toml.write_text(text.replace(f'"{down}"', f'"{first}"'))
+        run_in(theft.colleague)
     assert theft.tokens == ["b"]
 
 

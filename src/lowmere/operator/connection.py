@@ -136,7 +136,9 @@ def ask(
                 return _exchange(connection, method, path, data, headers, save_to)
             return _change(connection, method, path, data, headers)
 
-    answer = _first_answer([only] if only else operator.replicas, ask_one, PATIENCE_S if is_patient else 0)
+    with turns:
+        urls = [only] if only else revocations.in_order()
+    answer = _first_answer(urls, ask_one, PATIENCE_S if is_patient else 0)
     if _is_a_change(method, path):
         note_change(is_confirmed=True)
     return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]

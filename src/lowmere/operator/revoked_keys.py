@@ -12,7 +12,7 @@ import queue
 import ssl
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -21,12 +21,42 @@ from lowmere.core.protocol.joining import KnownReplicas
 from lowmere.core.secagg.mask_keys import public_key
 from lowmere.provision.operator import OperatorConfig
 from lowmere.runtime.pki.authority import fingerprint, issuer_of, listed_since, replica_authority_name
-from lowmere.runtime.pki.replica_list_cache import HEADER, ReplicaListCache
+from lowmere.runtime.pki.replica_list_cache import HEADER, ONLY_LIST, ReplicaListCache
 
 MAJORITY_S = 3.0  # the longest wait for most replicas' lists
 REST_S = 0.25  # and then for the rest
 
 _Answer = tuple[bytes, str]  # who answered, and its list as text
+
+
+class _Poll:
+    """One request to every replica for its list. One that hangs holds up neither the answer nor the exit."""
+
+    def __init__(self, urls: Sequence[str], list_at: Callable[[str], _Answer | None]) -> None:
+        self.answers: list[_Answer] = []
+        self.awaited = list(urls)
+        self._count, self._until_s = len(urls), time.monotonic() + MAJORITY_S
+        self._ended: queue.SimpleQueue[tuple[str, _Answer | None, float]] = queue.SimpleQueue()
+
+        def ask(url: str) -> None:
+            self._ended.put((url, list_at(url), time.monotonic()))
+
+        for url in urls:
+            threading.Thread(target=ask, args=(url,), daemon=True).start()
+
+    def has_most(self) -> bool:
+        return 2 * len({key for key, _ in self.answers}) > self._count
+
+    def wait(self, is_enough: Callable[[], bool] = bool) -> None:
+        """Takes answers until they are enough, or all have come, or the time for the rest is up."""
+        with contextlib.suppress(queue.Empty):
+            while self.awaited:
+                left_s = 0 if is_enough() else max(self._until_s - time.monotonic(), 0)
+                url, answer, at_s = self._ended.get(timeout=left_s)
+                self.awaited.remove(url)
+                self.answers += filter(None, [answer])
+                if self.has_most():
+                    self._until_s = min(self._until_s, at_s + REST_S)
 
 
 class RevocationCheck:
@@ -38,10 +68,22 @@ class RevocationCheck:
         self._urls, self._connect = operator.replicas, connect
         self._kept = kept_list(config, operator)
         self._signs_lists = os.access(config.resolve().parent / "keys/signing.key", os.R_OK)
+        self._poll: _Poll | None = None  # that no certificate has yet been judged by
+
+    def in_order(self) -> list[str]:
+        """The addresses as they are listed, but last those that hang while most replicas answer."""
+        if len(self._urls) == 1 or not self._kept or not self._urls[0].startswith("https:"):
+            return list(self._urls)
+        poll = self._poll = _Poll(self._urls, self._list_at)
+        poll.wait(lambda: self._urls[0] not in poll.awaited)
+        hangs = poll.awaited if self._urls[0] in poll.awaited and poll.has_most() else ()
+        return sorted(self._urls, key=lambda url: url in hangs)
 
     def is_current(self, certificate: x509.Certificate) -> bool:
         """False if too few replicas answer to tell. Raises ConnectionError if its key is not listed."""
-        answers = self._ask_all()
+        poll, self._poll = self._poll or _Poll(self._urls, self._list_at), None
+        poll.wait()
+        answers = poll.answers
         if self._kept:
             for _, text in answers:
                 self._kept.hear({HEADER: text})
@@ -55,26 +97,13 @@ class RevocationCheck:
         count = min(len(self._urls), listed) if listed > 1 else len(self._urls)
         return 2 * len({key for key, _ in answers}) > count
 
-    def _ask_all(self) -> list[_Answer]:
-        """The replicas' lists. One that hangs holds up neither the answer nor the exit."""
-        answers: queue.SimpleQueue[_Answer | None] = queue.SimpleQueue()
-        for url in self._urls:
-            threading.Thread(target=lambda url=url: answers.put(self._list_at(url)), daemon=True).start()
-        heard, until_s = list[_Answer](), time.monotonic() + MAJORITY_S
-        with contextlib.suppress(queue.Empty):
-            for _ in self._urls:
-                heard += filter(None, [answers.get(timeout=max(until_s - time.monotonic(), 0))])
-                if 2 * len({key for key, _ in heard}) > len(self._urls):
-                    until_s = min(until_s, time.monotonic() + REST_S)
-        return heard
-
     def _list_at(self, url: str) -> _Answer | None:
         with (
             contextlib.suppress(OSError, http.client.HTTPException),
             contextlib.closing(self._connect(url)) as connection,
         ):
             if not self._was_replaced(certificate := replicas_certificate(connection)):
-                connection.request("GET", "/healthz")
+                connection.request("GET", "/healthz", headers={ONLY_LIST: "1"})
                 key = fingerprint(certificate.public_key()) if certificate else url.encode()
                 return key, connection.getresponse().getheader(HEADER, "")
         return None

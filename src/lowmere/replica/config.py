@@ -47,6 +47,7 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
             return None
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.num_tickets = 0  # No command resumes a session, and each ticket costs CPU.
         context.load_cert_chain(self.certificate, self.key)
         return context
 

@@ -74,6 +74,7 @@ async def serve_on_wall_clock(config: ReplicaConfig) -> None:
     """The body of the API's process."""
     with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
         Path("/proc/self/oom_score_adj").write_text("1000")
+    gc.set_threshold(*COLLECTOR_THRESHOLDS)
     await Api(config, WallClock()).run(fetch_prices, follow_network_operator, keep_history)
 
 

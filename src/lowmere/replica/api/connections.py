@@ -78,13 +78,35 @@ class _Connection(InboundConnection, asyncio.Protocol):
         self.http.connection_lost(exc)
 
 
+class _Collector:
+    """Frees closed connections' buffers, which reference cycles hold. Python counts objects, not bytes.
+
+    A full collection walks what is known of every feeder. Most connections are too brief to need one.
+    """
+
+    def __init__(self) -> None:
+        self._young = self._old = 0  # that are closed, and not yet freed
+
+    def note_closed(self, is_old: bool) -> None:
+        self._young, self._old = self._young + (not is_old), self._old + is_old
+        if max(self._young, self._old) >= CLOSES_PER_COLLECTION:
+            is_full = self._old >= CLOSES_PER_COLLECTION
+            gc.collect(2 if is_full else 1)
+            self._young, self._old = 0, 1 if is_full else self._old + 1  # This one is still in use.
+
+
+def _promotions() -> int:
+    """How many collections have moved what they spared to the oldest generation."""
+    return sum(each["collections"] for each in gc.get_stats()[1:])
+
+
 class LoginLimiter(ConnectionLimiter[_Connection]):
     """Limits the API's connections. `http` makes the HTTP server's protocol for each."""
 
     def __init__(self, tls: ssl.SSLContext | None, http: Callable[[], asyncio.Protocol]) -> None:
         super().__init__(MAX_WAITING, BACKLOG, CONNECTIONS_PER_LOGIN)
         self._tls, self._http = tls, http
-        self._warned_s, self._closed = -math.inf, 0
+        self._warned_s, self._collector = -math.inf, _Collector()
         gc.freeze()  # Collections then skip all that was loaded at the start, and are cheap.
 
     def log_in(self, http: asyncio.BaseProtocol, login: Hashable) -> None:
@@ -105,15 +127,12 @@ class LoginLimiter(ConnectionLimiter[_Connection]):
             self._evict(self._oldest_of_busiest()[0])
 
     def _start(self, tasks: asyncio.TaskGroup, address: str, accepted: socket.socket) -> _Connection:
-        connection = _Connection(address, self._http(), self._count_bytes)
+        connection, age = _Connection(address, self._http(), self._count_bytes), _promotions()
 
         def release(_: object) -> None:
             self._close(connection)
             accepted.close()
-            self._closed += 1
-            # Closed connections' buffers are held by reference cycles, and Python counts objects, not bytes.
-            if self._closed % CLOSES_PER_COLLECTION == 0:
-                gc.collect()
+            self._collector.note_closed(is_old=_promotions() != age)
 
         connection.task = tasks.create_task(connection.serve(accepted, self._tls))
         connection.task.add_done_callback(release)

@@ -1,5 +1,6 @@
 """How the cluster is: for people, for Prometheus, and for whatever restarts replicas or routes to them."""
 
+import asyncio
 import math
 from typing import Annotated
 
@@ -15,6 +16,7 @@ from lowmere.replica.monitoring.metrics import CONTENT_TYPE, exposition
 from lowmere.replica.monitoring.monitor import Monitor, NoQuorum
 from lowmere.replica.ownership.heartbeat import refuse_if_outvoted
 from lowmere.runtime.clock import INTERVAL_S
+from lowmere.runtime.pki.replica_list_cache import ONLY_LIST
 
 routes = Routes()
 MONITOR = web.AppKey("monitor", Monitor)
@@ -73,7 +75,8 @@ async def get_feeder(call: RequestContext, feeder_id: str) -> FeederDetail:
 @routes.get("/metrics", role="viewer")
 async def get_metrics(call: RequestContext) -> web.Response:
     """The status, in Prometheus's text format."""
-    return web.Response(body=exposition(await get_status(call)), headers={"Content-Type": CONTENT_TYPE})
+    text = await asyncio.to_thread(exposition, await get_status(call))  # It takes 0.5 ms a feeder.
+    return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE})
 
 
 @routes.get("/healthz", role=None)
@@ -82,13 +85,16 @@ async def is_healthy(call: RequestContext) -> web.Response:
 
     Either way a header holds its replica list, by which a command tells whom it may show its token.
     """
-    if (status := await call.request.app[MONITOR].own_status()) is None:
+    monitor = call.request.app[MONITOR]
+    if ONLY_LIST in call.request.headers:
+        answer = web.Response(status=204)
+    elif (status := await monitor.own_status()) is None:
         answer = _probe("the supervisor does not answer")
     elif status.is_failing:
         answer = _probe("etcd keeps failing")
     else:
         answer = _probe("its disk is full, or can't be written" if status.write_fault else None)
-    answer.headers.update(call.config.replica_list_cache().headers())
+    answer.headers.update(monitor.kept.headers())
     return answer
 
 

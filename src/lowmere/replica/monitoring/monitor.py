@@ -86,7 +86,7 @@ class Monitor:
         self._roll_call = RollCall(self._supervisors, self._member)
         self._stack.callback(self._roll_call.close)
         self._detector, self._votes = FailureDetector(), VoteWatch()
-        self._kept = config.replica_list_cache()
+        self.kept = config.replica_list_cache()
         self._lock = asyncio.Lock()
         self._health: Health | None = None
         self.pages: dict[str, str] = {}  # as of the last look that had a quorum
@@ -188,7 +188,7 @@ class Monitor:
         sizes = await self._listings.refresh(client, sizes, notices, revision_of(gaps))
         self._detector.is_upgraded = self._detector.is_upgraded or await is_upgraded(client)
         live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
-        listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
+        listed, up = self.kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
         votes = await self._votes.read(client, listed, up, sizes)
         patient_until_s = -math.inf if votes.busy else patient_until_s

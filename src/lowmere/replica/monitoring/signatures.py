@@ -50,10 +50,12 @@ class Votes(NamedTuple):
 
     def judged(self, feeder: FeederHealth, listed: ReplicaList) -> FeederHealth:
         """The feeder, as read after this look, with what keeps its last outcome from the farms."""
-        last, votes = feeder.last, {MissingVote(feeder.feeder_id, each.name) for each in listed.replicas}
+        if (last := feeder.last) and last.is_signed:
+            return feeder
+        votes = {MissingVote(feeder.feeder_id, each.name) for each in listed.replicas}
         too_few = len(votes - self.missing) < listed.majority
-        if not last or last.is_signed:
-            return replace(feeder, lacks_signers=too_few and not last)
+        if not last:
+            return replace(feeder, lacks_signers=too_few)
         if last.awaits_copies:
             return replace(feeder, is_held_by_copy=feeder.overdue or last.age_s > COPY_S)
         is_newer = last.start_s > self.starts_s.get(feeder.feeder_id, math.inf)

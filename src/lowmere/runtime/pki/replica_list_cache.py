@@ -20,6 +20,7 @@ from lowmere.runtime.files import write_atomically
 log = logging.getLogger(__name__)
 
 HEADER = "Lowmere-Replica-List"
+ONLY_LIST = "Lowmere-Only-List"  # a header by which a request asks for nothing else
 
 
 def list_as_text(signed: SignedReplicaList) -> str:
