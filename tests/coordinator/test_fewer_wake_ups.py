@@ -9,7 +9,7 @@ import pytest
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.relay.messages import Asking
 from lowmere.replica.link.batches import Link, Wire
-from lowmere.replica.link.coalescing import LONGEST_PAUSE_S, PACE_S, Coalescer
+from lowmere.replica.link.coalescing import HURRIED_PAUSE_S, HURRY_S, LONGEST_PAUSE_S, PACE_S, Coalescer
 from lowmere.replica.link.messages import Admit, ForRelay, Forward, LinkMessage
 from lowmere.replica.owner.fence_reader import FenceReader
 from lowmere.replica.worker.tick_batcher import MOST_HELD, TickBatcher
@@ -39,6 +39,18 @@ async def test_only_a_relay_with_many_farms_pauses_and_only_with_nothing_to_do(
     await settle()
     running.cancel()
     assert pauses_s == expected_s
+
+
+async def test_a_relay_pauses_only_briefly_after_a_step_of_a_check(monkeypatch):
+    pauses_s = []
+    monkeypatch.setattr("lowmere.replica.link.coalescing.time", SimpleNamespace(sleep=pauses_s.append))
+    running = asyncio.create_task((coalescer := Coalescer(lambda: 10**5)).run())
+    coalescer.hurry()
+    for _ in range(2):
+        coalescer.note_message()
+        await asyncio.sleep(1.1 * HURRY_S)
+    running.cancel()
+    assert pauses_s == [HURRIED_PAUSE_S, LONGEST_PAUSE_S]
 
 
 @in_virtual_time

@@ -373,7 +373,12 @@ class Relay:
         reserves = self._place[1] == 0  # One relay speaks for its replica: see `AskedTick`.
         worker.sums = {
             claim: worker.sums.get(claim)
-            or RelaySums(worker.link, *claim, self._asked[claim[0]] if reserves else None)
+            or RelaySums(
+                worker.link,
+                *claim,
+                self._asked[claim[0]] if reserves else None,
+                self.datagrams.coalescer.hurry,
+            )
             for claim in claims.fences.items()
         }
         worker.link.is_local = claims.worker.replica == self._place[0]

@@ -1,10 +1,11 @@
 """A relay's part in one owner's secure sums: a `RelayMachine`, joined to the link to that owner."""
 
 import asyncio
+from collections.abc import Callable
 
 from lowmere.core.protocol.messages import MaskedShare
 from lowmere.core.protocol.relay.machine import RelayMachine
-from lowmere.core.protocol.relay.messages import ToRelay
+from lowmere.core.protocol.relay.messages import TickToRelay, ToRelay
 from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.replica.link.batches import Link
 from lowmere.replica.link.messages import ForOwner
@@ -15,7 +16,16 @@ BYTES_PER_FARM = 600  # in a batch, roughly: a share without its masked words
 class RelaySums:
     """Keeps farms' shares, and tells the owner of them once in each turn of the event loop."""
 
-    def __init__(self, link: Link, feeder_id: str, fence: int, asked: AskedTick | None) -> None:
+    def __init__(
+        self,
+        link: Link,
+        feeder_id: str,
+        fence: int,
+        asked: AskedTick | None,
+        on_check: Callable[[], object] = bool,
+    ) -> None:
+        """`on_check` is called at each step of a round's check."""
+        self._on_check = on_check
         self._link, self._feeder_id, self._fence = link, feeder_id, fence
         self._machine = RelayMachine(asked)
         self._held = 0  # farms' messages that the owner has yet to hear of
@@ -31,6 +41,8 @@ class RelaySums:
         """Take the owner's message, and answer at once. The answer to a tick's must go by itself."""
         if self._held:
             self.flush()
+        if not isinstance(message, TickToRelay):
+            self._on_check()
         self._machine.from_owner(message)
         self.flush()
 
