@@ -12,7 +12,9 @@ from lowmere.core.protocol.signer import signed_by
 from lowmere.replica.signer.signing import Signer, SigningRecord
 from lowmere.store import layout
 from lowmere.store.client import Client, under
+from lowmere.store.coming_votes import LATEST_S
 from lowmere.store.copy_notes import CopyNote
+from lowmere.store.follower import StoreFollower
 from lowmere.store.votes import votes_in
 from tests.deployment.coop import until
 from tests.protocol.replicas import credentials
@@ -78,3 +80,18 @@ async def test_signers_that_lose_power_after_announcing_sign_no_second_outcome_o
     ever = votes_in(list(dict.fromkeys(votes)))
     signed, rival = (signers(signed_by(ever, encode(each)), owns[0].replicas) for each in outcomes)
     assert signed and not rival
+
+
+async def test_a_copy_is_woken_at_once_only_by_the_vote_that_makes_a_majority(store):  # noqa: F811
+    woken = []
+    follower = StoreFollower(store, True, lambda: woken.append(True), majority=lambda: 3)
+    await follower.advance()
+    for voters, wakes in ("abc", [0, 0, 1]), ("a", [0]):
+        store.write(store.outcome(1))
+        for name, count in zip(voters, wakes, strict=True):
+            store.put(layout.COMING_VOTES + KEYS.vote(name.encode()), b"")
+            assert len(woken) == count
+        await asyncio.sleep(2 * LATEST_S)
+        assert woken == [True]  # Any other vote wakes it soon.
+        woken.clear()
+    follower.close()

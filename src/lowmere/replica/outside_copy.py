@@ -67,7 +67,7 @@ class OutsideCopy:
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         assert config.outside_copy
         self._path, self._config, self._client, self._clock = Path(config.outside_copy), config, client, clock
-        self._history = CopyHistory(config)
+        self._history, self._list = CopyHistory(config), config.replica_list_cache()
         self._writing = asyncio.Lock()
         self._next_write: asyncio.Task[None] | None = None  # It has yet to begin, so all who wait share it.
         self._must_read = False  # That write asks the store how far it has got, and not only the watch.
@@ -147,7 +147,9 @@ class OutsideCopy:
             self._next_write, must_read, self._must_read = None, self._must_read, False
             if not (store := self._store) or not await store.resume():
                 asked = layout.ASKED_COPIES + self._config.member.name
-                store = self._store = StoreFollower(self._client, True, self._has_news.set, asked)
+                store = self._store = StoreFollower(
+                    self._client, True, self._has_news.set, asked, self._majority
+                )
                 self._log = None
             gap, batch = store.gap, await store.advance(must_read)
             written, self._log = self._log, None
@@ -162,6 +164,9 @@ class OutsideCopy:
                 self._needs_history.set()
             if self._log is not written or self._notes.is_due(store.awaited_revision):
                 self._note(store)
+
+    def _majority(self) -> int:
+        return self._list.refresh().majority
 
     def _note(self, store: StoreFollower) -> None:
         if self._history_failure:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under
+from lowmere.store.coming_votes import ComingVotes
 from lowmere.store.pages import DEADLINE_S, read_items, read_pages
 
 # These describe the running processes, and would mislead any others.
@@ -44,7 +45,7 @@ class StoreFollower:
     """Holds the store's lasting values. Create it inside a running event loop, and close it.
 
     `with_coming_votes` counts those that wait for the outside copies as stored. `on_awaited` is called at
-    each such vote, at each change, at each write of `awaited_key`, and when the watch ends.
+    each such vote (see `ComingVotes`), at each change or write of `awaited_key`, and when the watch ends.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class StoreFollower:
         with_coming_votes: bool = False,
         on_awaited: Callable[[], None] = lambda: None,
         awaited_key: str = layout.NOTICE,
+        majority: Callable[[], int] = int,
     ) -> None:
         self.values: dict[str, bytes] = {}  # Only `advance` changes these three.
         self.gap = b""  # the marker of the last restore or recovery
@@ -60,6 +62,7 @@ class StoreFollower:
         self.awaited_revision = 0  # of the last change or coming vote that the watch has seen
         self._client, self._with_coming_votes, self._on_awaited = client, with_coming_votes, on_awaited
         self._awaited_keys, self._is_read = (layout.NOTICE, awaited_key), False
+        self._coming_votes = ComingVotes(majority, on_awaited)
         self._pending: Changes = {}
         self._seen_revision, self._last_put = -1, layout.NOTICE
         self._has_moved = asyncio.Event()
@@ -178,7 +181,12 @@ class StoreFollower:
                 self._pending[key.removeprefix(layout.COMING_VOTES)] = value
             elif _lasts(key) or key == layout.GAP:
                 self._pending[key] = value
-            if item.writes and (key in self._awaited_keys or key.startswith(_COMING)):
+            if item.writes and key.startswith(layout.DIGESTS):
+                self._coming_votes.note_digest(key)
+            elif item.writes and key.startswith(_COMING):
+                self.awaited_revision = item.revision
+                self._coming_votes.note_vote(key)
+            elif item.writes and key in self._awaited_keys:
                 self.awaited_revision = item.revision
                 self._on_awaited()
         if items:
