@@ -28,7 +28,6 @@ from lowmere.core.protocol.relay.ticks import AskedTick
 from lowmere.core.protocol.signal import LIFE_S
 from lowmere.core.secagg.live.shares import EPOCH_TICKS, SLOT_BYTES
 from lowmere.core.secagg.live.values import NOT_COUNTED, TICK_S, Ranges
-from tests.open_bugs import still_open
 from tests.secagg.live_rig import HIGH_KW, LOW_KW, RELAYS, Feeder
 from tests.secagg.test_live_hostile import only
 from tests.secagg.test_live_sum import assert_exact, longest_gap_s
@@ -478,22 +477,56 @@ def test_an_owner_settles_its_doubt_of_a_relay_with_one_write(is_restored):
     assert all(scene.reserves(owner, tick) for tick in (4, 5, 6)) and scene.writes == 2
 
 
-@pytest.mark.parametrize(
-    "has_relay_restarted",
-    [False, pytest.param(True, marks=still_open("a lone replica's restart needs a new deal"))],
-)
-def test_a_lone_replicas_new_owner_needs_no_deal(has_relay_restarted):
-    feeder, (relay, *_) = Feeder(24, 0), RELAYS
-    feeder.new_owner(relays=[relay], majority=1)
+def running_alone(ticks: float) -> Feeder:
+    feeder = Feeder(24, 0)
+    feeder.new_owner(relays=RELAYS[:1], majority=1)
     feeder.datagram_delays_s = lambda farm, message: [0.0]
     for farm in feeder.farms:
-        farm.relay = relay
+        farm.relay = RELAYS[0]
         feeder.connect(farm)
-    feeder.run(3.5)
+    feeder.run(ticks)
     feeder.log = []
+    return feeder
+
+
+def restart_alone(feeder: Feeder, after_s: float, has_relay_restarted: bool = True, replays=False) -> None:
     if has_relay_restarted:
-        feeder.asked[relay] = AskedTick()
-    take_over(feeder, 7, replays=False, relays=[relay], majority=1)
+        feeder.asked[RELAYS[0]] = AskedTick()
+    take_over(feeder, after_s, replays=replays, relays=RELAYS[:1], majority=1)
     for farm in feeder.farms:
         feeder.connect(farm)
+
+
+@pytest.mark.parametrize("has_relay_restarted", [False, True])
+def test_a_lone_replicas_new_owner_needs_no_deal(has_relay_restarted):
+    restart_alone(feeder := running_alone(3.5), 7, has_relay_restarted)
     assert feeder.run(2) and not logged(feeder, PadStock)
+    assert longest_gap_s(feeder) < LIFE_S
+    assert_exact(feeder)
+
+
+@pytest.mark.parametrize("is_disk_old", [False, True])
+def test_a_lone_replica_that_restarts_within_a_tick_does_not_ask_about_it_again(is_disk_old):
+    feeder = running_alone(3.5)
+    old = feeder.record
+    feeder.run(3.6)
+    asked = {piece.tick for piece in logged(feeder, EntryPiece)}
+    feeder.log, feeder.record = [], old if is_disk_old else feeder.record
+    restart_alone(feeder, 0.5, replays=True)
+    assert feeder.run(2) and not logged(feeder, PadStock)
+    assert min(piece.tick for piece in logged(feeder, EntryPiece)) > max(asked)
+
+
+def test_a_lone_replica_asks_about_no_tick_that_its_store_has_not_reserved(monkeypatch):
+    feeder = running_alone(3.5)
+    monkeypatch.setattr(feeder, "_store", lambda *_: None)
+    feeder.run(4)
+    assert max(piece.tick for piece in logged(feeder, EntryPiece)) == feeder.record.reserved
+
+
+def test_a_lone_replica_deals_afresh_after_an_owner_that_stored_no_ticks(monkeypatch):
+    with monkeypatch.context() as last_release:
+        last_release.setattr("lowmere.core.protocol.live_sum.owner.LONE", b"")
+        feeder = running_alone(3.5)
+    restart_alone(feeder, 7)
+    assert feeder.run(2) and logged(feeder, PadStock)

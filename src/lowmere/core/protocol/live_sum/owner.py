@@ -24,7 +24,7 @@ from lowmere.core.protocol.live_sum.messages import (
 )
 from lowmere.core.protocol.live_sum.plan import SumPlan
 from lowmere.core.protocol.live_sum.presence import Presence
-from lowmere.core.protocol.live_sum.record import EpochRecord, SumRecord, context_of
+from lowmere.core.protocol.live_sum.record import LONE, EpochRecord, SumRecord, context_of
 from lowmere.core.protocol.live_sum.takeover import FIRST_WAIT_S, AskedTicks, Inheritance
 from lowmere.core.protocol.live_sum.tick import BRANCH_WAIT_S, EARLY_S, REPORT_WAIT_S, ReportWait, TickClock
 from lowmere.core.protocol.live_sum.tick_groups import TickGroups
@@ -65,6 +65,7 @@ class OwnerLiveSum:
         name, window = (start.feeder_id, start.fence), window or DealWindow()
         self.deals = Deals(name, now_s, self._presence, window, self._send)
         self._asked = AskedTicks(start.majority, start.record.reserved, start.fence)
+        self._cluster += LONE * self._asked.is_lone
         self._inheritance = Inheritance(now_s, start.record) if start.record.epochs else None
         self._repeat_due_s, self._events_in_record = math.inf, 0
         self._untimed: set[str] = set()  # farms whose reports of this tick went by an earlier owner's timing
@@ -242,6 +243,7 @@ class OwnerLiveSum:
         """Go on with the last owner's epochs, or else deal afresh. False while it is too soon to tell."""
         plan, record = inherited.plan, inherited.record
         is_ours = not plan or context_of(self._cluster, plan) == record.context
+        self._asked.were_all_stored = bool(plan) and is_ours and self._asked.is_lone
         if is_ours and inherited.awaits_relays(now_s, self._asked):
             return False
         is_ours = is_ours and self._asked.is_known
@@ -258,6 +260,9 @@ class OwnerLiveSum:
                 Epoch(each.terms, each.plan(plan), self._send, each.key) for each in record.epochs
             ]
         self._clock.count(now_s)
+        if clock and self._asked.were_all_stored:
+            # An early tick follows. The running one may have been asked about, even if an old disk denies it.
+            self._asked.last = max(self._asked.last, self._clock.tick + 1)
         self._presence.renumber(self._clock.tick)
         for epoch in self.deals.epochs:
             epoch.queue.busy_tick = self._clock.tick

@@ -16,6 +16,9 @@ from lowmere.core.secagg.live.shares import Range, Terms
 from lowmere.core.secagg.live.tags import KEY_BYTES
 from lowmere.core.secagg.live.values import Ranges
 
+# In a record's context, this shows that `reserved` covers every tick. 0.7.0's lone replicas stored none.
+LONE = b"every tick is reserved in the store"
+
 
 class EpochRecord(Struct, frozen=True, array_like=True):
     """One epoch. Its farms carry the rest."""
@@ -44,7 +47,7 @@ class SumRecord(Struct, frozen=True, array_like=True):
 
     context: bytes = b""
     epochs: Annotated[tuple[EpochRecord, ...], Meta(max_length=2)] = ()
-    reserved: Annotated[int, Meta(ge=0, lt=2**39)] = 0  # the last tick that too few relays could reserve
+    reserved: Annotated[int, Meta(ge=0, lt=2**39)] = 0  # the last tick that is reserved in the store
 
 
 def context_of(cluster: bytes, plan: SumPlan) -> bytes:

@@ -26,6 +26,9 @@ class AskedTicks:
 
     A relay that has restarted, or has heard from a later owner, may give us a tick that our successor never
     learns of. So its replica is in doubt, and counts only once a later write shows that we still own.
+
+    A lone replica's relay forgets everything at each restart, so there every tick is reserved in the store
+    as well. That is done a tick ahead, so that none waits for a write.
     """
 
     def __init__(self, majority: int, stored: int, fence: int) -> None:
@@ -37,6 +40,8 @@ class AskedTicks:
         self._linked: dict[str, int] = {}  # by relay
         self._doubted: dict[str, int] = {}  # by replica
         self._majority, self._fence = majority, fence
+        self.is_lone = majority == 1
+        self.were_all_stored = False  # The last owner's record shows that it was a lone replica's.
         self._relays: dict[str, str] = {}  # that are linked, each with its replica
         self._speakers: set[str] = set()  # those that have answered. A replica has only one that does.
         self._reached, self._answered = set[str](), set[str]()  # replicas; and those that knew of a tick
@@ -79,8 +84,8 @@ class AskedTicks:
 
     @property
     def is_known(self) -> bool:
-        """Whether a majority has told us of earlier owners' ticks."""
-        return len(self._answered) >= self._majority
+        """Whether a majority, or the store, has told us of earlier owners' ticks."""
+        return self.were_all_stored or len(self._answered) >= self._majority
 
     @property
     def may_become_known(self) -> bool:
@@ -106,6 +111,10 @@ class AskedTicks:
                 for relay, replica in self._relays.items()
                 if relay in self._speakers or replica not in spoken_for
             ]
+        if self.is_lone:
+            self.to_store = max(self.to_store, tick + 1)
+            if self.stored < tick:
+                return False
         if len(self._reached) >= self._majority:
             return (
                 sum(self._doubted.get(each, 0) <= self.settled for each in self._reserved) >= self._majority
