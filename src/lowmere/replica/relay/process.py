@@ -82,6 +82,8 @@ class Relay:
         self._lost: dict[tuple[str, int], WorkerId] = {}
         self._patience: dict[tuple[str, int], Patience] = {}  # with each worker, from one link to the next
         self._feeders: dict[str, RelayedFeeder] = {}
+        # Of those feeders, so that no beat need walk them all.
+        self._ownerless, self._farm_count = dict[str, RelayedFeeder](), 0
         self._asked: defaultdict[str, AskedTick] = defaultdict(AskedTick)  # by feeder
         self._pings = PingAnswers()
         self._sessions = itertools.count(1)
@@ -120,11 +122,9 @@ class Relay:
         while True:
             await sleep_to_multiple(max(self._beat_s, LEAST_BEAT_S))
             self.datagrams.follow_list(self._kept.refresh().number)
-            farms = sum(len(feeder.farms) for feeder in self._feeders.values())
-            self._pings.review(time.monotonic(), farms, self._window.rate.bytes_per_s)
+            self._pings.review(time.monotonic(), self._farm_count, self._window.rate.bytes_per_s)
             has_quorum = any(worker.claims and worker.claims.has_quorum for worker in self._workers.values())
-            is_in_minority = self._is_in_minority()
-            for feeder in [each for each in self._feeders.values() if is_in_minority or not each.owner]:
+            for feeder in list((self._feeders if self._is_in_minority() else self._ownerless).values()):
                 feeder.ownerless_beats = feeder.ownerless_beats + 1 if has_quorum else 0
                 for farm in list(feeder.farms) if self._is_abandoned(feeder) else ():
                     self._send_away(farm)
@@ -176,6 +176,7 @@ class Relay:
             case Hello():
                 farm.feeder = feeder = self._feeder(first.card.feeder_id)
                 feeder.farms[farm] = None
+                self._farm_count += 1
                 self._introduce(farm, feeder, data)
                 return first.card
             case Renew() if worker := self._workers.get(self._place):
@@ -270,6 +271,7 @@ class Relay:
         self._detach(client)
         if client.feeder:
             del client.feeder.farms[client]
+            self._farm_count -= 1
             client.feeder = None
 
     def _hang_up(self, client: Client) -> None:
@@ -424,6 +426,10 @@ class Relay:
             if worker.claims and (fence := worker.claims.fences.get(feeder.feeder_id))
         ]
         owner = max(claims, key=lambda claim: claim[1], default=None)
+        if owner:
+            self._ownerless.pop(feeder.feeder_id, None)
+        else:
+            self._ownerless[feeder.feeder_id] = feeder
         if owner == feeder.owner:
             return
         feeder.owner, feeder.ownerless_beats = owner, 0
