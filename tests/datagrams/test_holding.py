@@ -43,7 +43,7 @@ async def scene(port, monkeypatch) -> AsyncIterator[Scene]:  # noqa: F811
         return take(book, now_s, datagrams, is_over_tls)
 
     monkeypatch.setattr(ReplyBook, "take", count)
-    monkeypatch.setattr(udp_port, "RECEIVE_BUFFER_BYTES", 2**16)  # which any kernel grants
+    monkeypatch.setattr(udp_port, "BUFFER_BYTES", 2**16)  # which any kernel grants
     with claim_ports() as number, socket.socket(type=socket.SOCK_DGRAM) as sender:
         port._address, port.coalescer.peers = ("127.0.0.1", number), lambda: MANY_FARMS
         running, scene = asyncio.create_task(port.run()), Scene(port, sender)

@@ -3,13 +3,22 @@
 The farms' end is `Sealer`, so the relay's calls into libcrypto are checked against another library's.
 """
 
+import ctypes
 import random
 from collections import Counter, defaultdict
+from unittest.mock import Mock
 
 import pytest
 
 from lowmere.core.protocol.datagrams.batch import SENDER_BYTES, Datagrams
-from lowmere.core.protocol.datagrams.boots import MOST_BOOTS, PAYLOAD_START, REQUESTS_PER_TICK
+from lowmere.core.protocol.datagrams.boots import (
+    MOST_BOOTS,
+    PAYLOAD_START,
+    REQUESTS_PER_TICK,
+    seal_all,
+    take_all,
+)
+from lowmere.core.protocol.datagrams.cipher import load_cipher
 from lowmere.core.protocol.datagrams.messages import (
     REORDERING,
     REPLIES_PER_NONCE,
@@ -21,7 +30,7 @@ from lowmere.core.protocol.datagrams.messages import (
     Kind,
     Replies,
 )
-from lowmere.core.protocol.datagrams.relay import ReplyBook
+from lowmere.core.protocol.datagrams.relay import ReplyBook, warm_up_book
 from lowmere.core.protocol.datagrams.sealing import (
     FORMAT,
     MAX_DATAGRAM_BYTES,
@@ -33,6 +42,7 @@ from lowmere.core.protocol.datagrams.sealing import (
     with_any_key,
 )
 from lowmere.core.secagg.live.values import TICK_S
+from lowmere.errors import UserError
 
 SECRET, NAME, BOOT = b"replica", bytes(range(NAME_BYTES)), b"boot-one"
 LONGEST = MAX_DATAGRAM_BYTES - PAYLOAD_START - TAG_BYTES  # payload
@@ -157,3 +167,17 @@ def test_a_farm_that_gets_an_idle_farms_row_inherits_nothing(book):
     (new,) = take(book, 0, request(0, b"new", Kind.PASSED_ON, other))
     book.unsealed += [Replies("north", 1, b"", True, [(old.header, 0), (other + old.header[-12:], 0)])]
     assert book.replay(0, "north") == [new] and not len(book.seal().senders)
+
+
+def test_the_warm_up_compiles_all_that_a_tick_needs(book):
+    warm_up_book()
+    (arrival,) = take(book, 0, request(0))
+    book.unsealed.append(Replies("north", 1, b"signal", True, [(arrival.header, 0)]))
+    assert len(book.seal().senders) == len(take_all.signatures) == len(seal_all.signatures) == 1
+
+
+def test_a_machine_with_no_libcrypto_is_told_what_to_install(monkeypatch):
+    monkeypatch.setattr(ctypes, "CDLL", Mock(side_effect=OSError))
+    monkeypatch.setattr("ctypes.util.find_library", lambda _: None)
+    with pytest.raises(UserError, match="install the package `openssl`"):
+        load_cipher.__wrapped__()

@@ -20,7 +20,9 @@ from lowmere.core.protocol.datagrams.batch import SENDER_BYTES, Datagrams
 from lowmere.runtime.udp import MOST_BYTES, READS_PER_TURN
 
 NO_SOCKET = 0  # the first byte of a sender that is not this port's, and is sent nothing
-RECEIVE_BUFFER_BYTES = 4 * 2**20  # A feeder's farms report at once. Linux caps it at net.core.rmem_max.
+# Each way, since a feeder's farms report and are answered at once. Linux caps it at net.core.rmem_max and
+# wmem_max.
+BUFFER_BYTES = 4 * 2**20
 BATCH = 256  # datagrams that are received in one call, at most
 _IP_PKTINFO = 8  # Linux's, which Python names only from 3.12
 _ADDRESS_AT, _REACHED_AT = 4, SENDER_BYTES - socket.CMSG_SPACE(20)  # in a sender
@@ -56,7 +58,7 @@ class UdpPort:
         ]
         granted = (each.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for each in sockets)
         # Whether a tick's reports can wait in the kernel. It doubles the size, for its own records.
-        self.has_room = all(size >= 2 * RECEIVE_BUFFER_BYTES for size in granted)
+        self.has_room = all(size >= 2 * BUFFER_BYTES for size in granted)
         self._inbox = _inbox(BATCH)
 
     def set_paused(self, is_paused: bool) -> None:
@@ -98,7 +100,8 @@ def listen(host: str, port: int, take: Callable[[Datagrams], None]) -> Iterator[
         for family, *_, address in set(found):
             sockets.append(opened := stack.enter_context(socket.socket(family, socket.SOCK_DGRAM)))
             opened.setblocking(False)
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
             if family == socket.AF_INET6:
                 opened.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
                 opened.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
