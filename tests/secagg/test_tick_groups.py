@@ -97,11 +97,3 @@ def test_a_full_group_takes_no_feeder_until_one_leaves():
     assert groups.lead_s("large", GROUP_FARMS, 2.0) == 0
     groups.leave("b")
     assert groups.lead_s("c", 100, 3.0) == pytest.approx(3)
-
-
-@pytest.mark.parametrize(("relays", "sharing"), [(1, 2), (5, 2), (8, 3), (15, 4), (50, 4)])
-def test_a_group_is_larger_where_more_relays_share_its_reports(relays, sharing):
-    groups = TickGroups()
-    groups.relays = relays
-    leads_s = [groups.lead_s(number, 1000, number / 2) for number in range(5)]
-    assert leads_s.index(0, 1) == sharing

@@ -203,7 +203,6 @@ class Worker:
             self._view_turn, self._view_got_s = self._turns, _now_s()
             listed = {replica.name for replica in self._own.replicas.replicas}
             self.relays.follow({each.address: each.replica for each in view.missed if each.replica in listed})
-            self._tick_groups.relays = self.relays.count
             self.relays.pace([view.sizes.get(feeder_id, 0) for feeder_id in self._ownerships])
             self._inform(self.owners(), view)
             verdicts = set(each_guarded(self.owners(), lambda owner: owner.clock_check.farms_verdict()))

@@ -114,11 +114,6 @@ class RelayLinks:
         self._relays: list[_LinkedRelay] = []
         self._beginning: set[asyncio.Task[None]] = set()
 
-    @property
-    def count(self) -> int:
-        """How many relays it is linked to."""
-        return len(self._relays)
-
     def follow(self, relays: Mapping[str, str]) -> None:
         """Stay linked to these relays: each one's replica, by its address."""
         if relays != self._wanted:

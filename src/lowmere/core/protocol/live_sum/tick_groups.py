@@ -9,9 +9,7 @@ from dataclasses import dataclass, field
 
 from lowmere.core.secagg.live.values import TICK_S
 
-# A group's reports come at once. It may have GROUP_FARMS; or with many relays, as many as Linux's default
-# buffer holds at each, up to LARGEST_GROUP, since each feeder's signal waits for all.
-GROUP_FARMS, FARMS_PER_RELAY, LARGEST_GROUP = 2000, 400, 4000
+GROUP_FARMS = 2000  # at most, since their reports come at once, and each feeder's signal waits for all
 MOST_LEAD_S = TICK_S / 2  # by which one tick is shortened
 CLOSE_S = 0.01  # A feeder that is so near its group stays where it is.
 
@@ -30,7 +28,6 @@ class TickGroups:
     """One worker's groups. Times are its uptime."""
 
     def __init__(self) -> None:
-        self.relays = 0  # that the worker is linked to
         self._groups: dict[Hashable, _Group] = {}  # by feeder
 
     def lead_s(self, feeder: Hashable, farms: int, began_s: float) -> float:
@@ -52,6 +49,5 @@ class TickGroups:
 
     def _nearest_with_room(self, farms: int, began_s: float) -> _Group:
         groups = dict.fromkeys(self._groups.values())
-        most = min(max(FARMS_PER_RELAY * self.relays, GROUP_FARMS), LARGEST_GROUP)
-        with_room = (group for group in groups if sum(group.farms.values()) + farms <= most)
+        with_room = (group for group in groups if sum(group.farms.values()) + farms <= GROUP_FARMS)
         return min(with_room, key=lambda group: group.lag_s(began_s), default=_Group(began_s))
