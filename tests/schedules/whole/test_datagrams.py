@@ -10,6 +10,7 @@ import pytest
 from lowmere.core.protocol.live_sum.messages import PadStock, TickReport
 from lowmere.core.protocol.messages import Check
 from lowmere.farm.round_client import RoundClient
+from lowmere.replica.owner.datagram_link import DatagramLink
 from lowmere.replica.ownership.shedding import Shedding
 from tests.schedules.history import FarmSaid
 from tests.schedules.whole.scenario import REPLICAS, Fault
@@ -46,6 +47,25 @@ def test_no_grant_lapses_when_the_owners_replica_stands_still(kind, has_udp):
 
     faults = [] if has_udp else [Fault(0, "block_udp", "replicas", "", math.inf)]
     run(visit, *faults, kind=kind, round_s=3600, beat_s=0.5)
+
+
+def test_no_grant_lapses_in_a_takeover_by_a_worker_that_batches_its_ticks(monkeypatch):
+    relays_in_a_call = []
+
+    def take(link: DatagramLink, take=DatagramLink.take):
+        relays_in_a_call.append(len({relay for relay, *_ in link._held}))
+        return take(link)
+
+    async def visit(world: World) -> None:
+        await until_all_have_every_key(world)
+        async with contextlib.asynccontextmanager(world.faults.pause)(world.machines[world.owner], ""):
+            assert not any(await watch(lambda: unsignalled(world), 40))
+        assert not any(await watch(lambda: unsignalled(world), 20))
+
+    monkeypatch.setattr("lowmere.replica.worker.relay_links.MANY_FARMS", 0)
+    monkeypatch.setattr(DatagramLink, "take", take)
+    run(visit, kind="no meter", round_s=3600, beat_s=0.5)
+    assert max(relays_in_a_call) > 1
 
 
 @pytest.mark.parametrize("is_the_owners", [True, False], ids=["the owner's replica", "another replica"])
