@@ -25,6 +25,7 @@ CONVERTERS_PACKAGE = "lowmere.core.formats"  # loaded with the first earlier val
 T = TypeVar("T")
 Converter = TypeVar("Converter", bound=Callable[[bytes], Any])
 NUMBERS = 2**31
+_COPIED_BYTES = 4096  # Under this, a copy costs less than a view.
 Number = Annotated[int, Meta(ge=0, lt=NUMBERS)]
 
 
@@ -89,7 +90,7 @@ def reader(kind: Any) -> Callable[[bytes], Any]:
             raise Malformed(f"format {data[:1].hex() or 'missing'}; expected 01 or higher")
         if format > latest:
             raise NewerFormat(format, latest)
-        body = memoryview(data)[1:]
+        body = data[1:] if len(data) < _COPIED_BYTES else memoryview(data)[1:]
         try:
             if format < latest and (convert := _converter(kind, format)):
                 return convert(bytes(body))

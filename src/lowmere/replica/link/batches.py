@@ -207,16 +207,17 @@ class Link:
             self._note_heard()
             if data == _NO_MESSAGES:
                 continue
-            later = deque[LinkMessage]()
+            later: deque[LinkMessage] = deque()
+            until_s = time.monotonic() + URGENT_SLICE_S - spent_s
             for message in _read_batch(data):
                 if not (is_urgent(message) or is_of_meter(message)):
                     later.append(message)
                     continue
-                began_s = time.monotonic()
                 hear(message)
-                if (spent_s := spent_s + time.monotonic() - began_s) > URGENT_SLICE_S:
-                    spent_s = await asyncio.sleep(0, 0.0)
-                    self._silent_beats = 0
+                if time.monotonic() > until_s:
+                    await asyncio.sleep(0)
+                    self._silent_beats, until_s = 0, time.monotonic() + URGENT_SLICE_S
+            spent_s = time.monotonic() + URGENT_SLICE_S - until_s
             if later:
                 await self._backlog.add(later, len(data))
 

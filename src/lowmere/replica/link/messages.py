@@ -7,6 +7,7 @@ the sessions' messages: see `is_urgent`.
 
 import hashlib
 from bisect import bisect_left
+from typing import get_args
 
 from lowmere.core.protocol.codec import Message
 from lowmere.core.protocol.datagrams.messages import Arrivals, FarmNames, OffersDatagrams, Replies
@@ -152,16 +153,16 @@ Notice = SentAway | Misbehaved | TooManyConnections | WrongFormat
 _FromWorker = Claims | Registered | Write | Admit | HangUp | ForRelay
 _OfDatagrams = OffersDatagrams | FarmNames | Arrivals | Replies
 LinkMessage = _FromWorker | _OfDatagrams | Attach | Forward | ForOwner | Detach | Lost | Notice
-_Urgent = _OfDatagrams | Claims | Registered | Lost
+_URGENT = frozenset(get_args(_OfDatagrams | Claims | Registered | Lost))
 
 
 def is_urgent(message: LinkMessage) -> bool:
     """Whether ticks wait for this message, so that it may overtake those of sessions and rounds."""
+    if type(message) in _URGENT:
+        return True
     if isinstance(message, ForRelay):
         return isinstance(message.message, TickToRelay)
-    if isinstance(message, ForOwner):
-        return all(isinstance(each, TickFromRelay) for each in message.messages)
-    return isinstance(message, _Urgent)
+    return isinstance(message, ForOwner) and all(isinstance(each, TickFromRelay) for each in message.messages)
 
 
 def feeder_digest(feeder_id: str) -> bytes:

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from lowmere.core.protocol.codec import encode
 from lowmere.core.protocol.live_sum.absences import Absences
 from lowmere.core.protocol.messages import Absence
@@ -22,6 +24,7 @@ class AbsenceNotices:
     def __init__(self, connections: Mapping[str, Peer]) -> None:
         self.record, self._connections = Absences(), connections
         self._has_changed = asyncio.Event()
+        self._noted: object = None  # the record after the last sum
         self._told: dict[str, tuple[int, Absence]] = {}  # by farm: before which round's `Open`, and what span
 
     async def keep_stored(self, store: Callable[[bytes], Awaitable[None]]) -> NoReturn:
@@ -36,7 +39,10 @@ class AbsenceNotices:
     def note(self, site_ids: Sequence[str], reading: SumReading) -> None:
         """Take a sum over these farms."""
         self._tell(self.record.note(site_ids, reading))
-        self._has_changed.set()
+        # The past can be long, and is replaced whenever it changes. So it is not encoded in every tick.
+        if (noted := (encode(replace(self.record, past=[])), self.record.past)) != self._noted:
+            self._noted = noted
+            self._has_changed.set()
 
     def tell_earlier(self, site_id: str) -> None:
         """Tell a farm that has restarted all of the last week's."""

@@ -175,6 +175,7 @@ class FarmRoutes:
         """Tell the farms that got none of these signals that they were heard, so that they don't retry."""
         self.send(now_s, self._unanswered, b"")
         self._unanswered, self._signalled_s = {}, now_s
+        self._note_all_heard()  # Now their records are in the cache, and `look` need not fetch each.
 
     def look(self, now_s: float) -> None:
         """Find the silent farms. Call it once a second.
@@ -186,12 +187,11 @@ class FarmRoutes:
             self._overdue = {}
         if now_s <= self._all_heard_s + OVERDUE_S:
             return
-        since_s, self._all_heard_s = now_s - OVERDUE_S, math.inf
+        since_s = now_s - OVERDUE_S
         for site_id, farm in self._farms.items():
             if farm.is_expected and farm.heard_s < since_s:
                 self._overdue[site_id], farm.is_expected = None, False
-            elif farm.is_expected and farm.heard_s < self._all_heard_s:
-                self._all_heard_s = farm.heard_s
+        self._note_all_heard()
         self.send(now_s, self._overdue, b"")
 
     def lose(self, relay: str) -> None:
@@ -233,6 +233,11 @@ class FarmRoutes:
         """The last owner may have signalled any boot that was running when we took over."""
         if heard_s > self._took_over_s - OVERDUE_S:
             farm.signals_from_s = max(farm.signals_from_s, self._took_over_s + GRANT_ENDS_S)
+
+    def _note_all_heard(self) -> None:
+        self._all_heard_s = min(
+            [each.heard_s for each in self._farms.values() if each.is_expected] or [math.inf]
+        )
 
     def _expect(self, site_id: str) -> None:
         farm = self._farms[site_id]

@@ -96,7 +96,7 @@ class Deals:
     @property
     def wake_s(self) -> float:
         """When `advance` next has something to do, or an early tick is due."""
-        batches_s = (epoch.checks.due_s for epoch in self.epochs)
+        batches_s = [epoch.checks.due_s for epoch in self.epochs]
         return min(self.early_due_s, self._due_s, self._window_due_s, *batches_s)
 
     def epoch(self, name: int) -> Epoch | None:

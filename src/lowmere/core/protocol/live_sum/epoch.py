@@ -87,7 +87,7 @@ class Epoch:
         self._places = {site_id: place for place, site_id in enumerate(plan.site_ids)}
         self._tags: dict[int, bytes] = {}  # by number, until the stock has passed
         self._receipts: dict[str, StockTags] = {}  # until the farm has reported with them
-        self._last = LastReports(len(plan.site_ids))
+        self._last, self._spans_kw = LastReports(len(plan.site_ids)), plan.ranges.high_kw - plan.ranges.low_kw
         self._asked: Asked | None = None  # in this tick
 
     # Stocks.
@@ -206,15 +206,13 @@ class Epoch:
         """Ask the keepers to total the farms' last reports. False if too few are fresh."""
         ranges, last = self.plan.ranges, self._last
         ages = summable_ages(self.ages(tick), ranges.sections)
-        if not self.is_stored or (ages == NOT_COUNTED).all():
+        (counted,) = (ages != NOT_COUNTED).nonzero()
+        if not (self.is_stored and len(counted)):
             return False
-        sections = ranges.sections if len(ranges.sections) else np.zeros(len(ages), np.int64)
-        counted = (
-            np.flatnonzero((ages != NOT_COUNTED) & (sections == at)) for at in range(ranges.section_count)
-        )
-        own = [
-            carried_total(last.words, ranges.high_kw - ranges.low_kw, last.ciphers, each) for each in counted
-        ]
+        by_section = [counted]
+        if len(ranges.sections):
+            by_section = [counted[ranges.sections[counted] == at] for at in range(ranges.section_count)]
+        own = [carried_total(last.words, self._spans_kw, last.ciphers, each) for each in by_section]
         self._asked = Asked(
             Entry.of(tick, last.numbers, ages, last.ciphers), taken_s, ages, last.flags(), own
         )
@@ -253,9 +251,7 @@ class Epoch:
         Nor is any while farms wait to be dealt to: the link may be full, and a new deal would keep it so.
         """
         blamed, asked = () if self.queue.undealt or is_congested else connected, bool(self._asked)
-        self.keepers.end_tick(
-            asked, lambda each: each in blamed and self.checks.is_behind(each), is_congested
-        )
+        self.keepers.end_tick(asked, [each for each in self.checks.behind() if each in blamed], is_congested)
         self.checks.end_tick()
         self._asked = None
 
@@ -263,8 +259,10 @@ class Epoch:
         ranges, noise_kw = self.plan.ranges, self.plan.noise_kw
         units = [opened(part[at] for part in parts if at < len(part)) for at in range(ranges.section_count)]
         # Two keepers that lie together open garbage, which is mostly far outside what the farms could report.
-        spans = TOP_LEVEL * (ranges.high_kw - ranges.low_kw) * (asked.ages != NOT_COUNTED)
-        most = np.bincount(ranges.sections, spans) if len(ranges.sections) else spans.sum(keepdims=True)
-        if (abs(units - most / 2) > most / 2 + TOP_LEVEL * (MOST_NOISE * noise_kw + 1)).any():
+        spans_kw, slack_kw = self._spans_kw * (asked.ages != NOT_COUNTED), MOST_NOISE * noise_kw + 1
+        most_kw = np.bincount(ranges.sections, spans_kw) if len(ranges.sections) else [spans_kw.sum()]
+        if not all(
+            -slack_kw <= a / TOP_LEVEL <= float(b) + slack_kw for a, b in zip(units, most_kw, strict=True)
+        ):
             return None
         return reading_of(ranges, noise_kw, asked.entry.tick, asked.taken_s, units, asked.ages, asked.flags)

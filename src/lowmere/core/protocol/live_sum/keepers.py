@@ -1,6 +1,6 @@
 """One epoch's keepers, as their owner knows them: their answers in this tick, and their record."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from lowmere.core.protocol.live_sum.presence import PATIENT_TICKS
 from lowmere.core.secagg.live.aggregator import agreed
@@ -20,6 +20,7 @@ class Keepers:
         self.seats = {seat.card.site_id: seat for group in terms.groups for seat in group}
         self._groups = [[seat.card.site_id for seat in group] for group in terms.groups]
         self._answers: dict[str, tuple[int, ...]] = {}  # in this tick
+        self._seated = terms.groups
         self._group_of = {keeper: number for number, group in enumerate(self._groups) for keeper in group}
         self._agreed: dict[int, tuple[int, ...]] = {}  # in this tick: the totals of each group that has
         self._misses, self._failures = dict.fromkeys(self.seats, 0.0), [0] * len(self._groups)
@@ -51,21 +52,22 @@ class Keepers:
         """Each group's totals; none until every group has agreed."""
         return list(self._agreed.values()) if len(self._agreed) == len(self._groups) else []
 
-    def end_tick(self, was_asked: bool, is_behind: Callable[[str], bool], is_congested: bool) -> None:
-        """Stop waiting for answers. `is_behind` says whether a keeper owes a sketch.
+    def end_tick(self, was_asked: bool, behind: Container[str], is_congested: bool) -> None:
+        """Stop waiting for answers. The keepers that are `behind` owe a sketch.
 
         In congestion, a keeper that is slow lets nobody down.
         """
-        for keeper in self.silent() if was_asked else ():
+        silent = self.silent()
+        for keeper in silent if was_asked else ():
             self._unanswered[keeper] += 1
-        slow = [each for each in self.silent() if is_congested and self._unanswered[each] < PATIENT_TICKS]
+        slow = [each for each in silent if is_congested and self._unanswered[each] < PATIENT_TICKS]
         for number, group in enumerate(self._groups):
-            sound = [keeper for keeper in group if not is_behind(keeper)]
-            if was_asked:
-                total, sound = self._agreed.get(number), [each for each in sound if each in self._answers]
-                if total is not None or len(sound) >= QUORUM:  # Of two that differ, either may be false.
-                    sound = [keeper for keeper in sound if self._answers[keeper] == total]
-            sound += [keeper for keeper in group if keeper in slow and keeper not in sound]
+            sound = [each for each in group if each not in behind and not (was_asked and each in silent)]
+            total = self._agreed.get(number)
+            # Of two that differ, either may be false.
+            if was_asked and (total is not None or len(sound) >= QUORUM):
+                sound = [keeper for keeper in sound if self._answers[keeper] == total]
+            sound += [keeper for keeper in slow if keeper in group and keeper not in sound]
             self._failures[number] = 0 if len(sound) >= QUORUM else self._failures[number] + 1
             for keeper in group:
                 is_missed = keeper not in sound
@@ -80,5 +82,5 @@ class Keepers:
 
     def have_failed(self, is_there: Callable[[Seat], bool]) -> bool:
         """Whether a group has stopped agreeing, or too few of its keepers are still there."""
-        fewest = min(sum(is_there(self.seats[keeper]) for keeper in group) for group in self._groups)
+        fewest = min([sum(map(is_there, group)) for group in self._seated])
         return max(self._failures) >= FAILED_TICKS or fewest < QUORUM

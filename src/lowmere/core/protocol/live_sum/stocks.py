@@ -145,9 +145,9 @@ class StockChecks:
         passed = np.flatnonzero(batch.passed & ~had_passed).tolist()
         return [(batch.first + at, batch.offers[at]) for at in passed]
 
-    def is_behind(self, keeper: str) -> bool:
-        """Whether a keeper has owed a sketch since before this tick, when most keepers had sent theirs."""
-        return not all(batch.has_heard(keeper) for batch in self._overdue)
+    def behind(self) -> set[str]:
+        """The keepers that have owed a sketch since before this tick, when most had sent theirs."""
+        return {keeper for batch in self._overdue for keeper in self._keepers if not batch.has_heard(keeper)}
 
     def end_tick(self) -> None:
         """Take the sketches that are still owed to be overdue. If most are, it is the way that is slow."""

@@ -119,8 +119,8 @@ class Entry(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, tick: int, numbers: Integers, ages: NDArray[np.uint8], ciphers: Integers) -> Self:
         """The entry for these farms' last reports. Those whose age is NOT_COUNTED are left out."""
-        counted = np.flatnonzero(ages != NOT_COUNTED)
-        counted = counted[np.argsort(numbers[counted])]
+        (counted,) = (ages != NOT_COUNTED).nonzero()
+        counted = counted[numbers[counted].argsort()]
         ages, is_in = ages[counted], np.bincount(numbers[counted])
         marked = (ciphers[counted] + _CARRIED * (ages > 0)).astype(np.uint8)
         return cls(tick, np.packbits(is_in).tobytes(), marked.tobytes(), ages[ages > 0].tobytes())
