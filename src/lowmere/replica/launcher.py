@@ -30,6 +30,7 @@ from lowmere.replica.start_gate import NO_QUORUM, pass_gate
 from lowmere.replica.worker.process import Worker
 from lowmere.runtime.clock import WallClock
 from lowmere.runtime.files import raise_open_file_limit
+from lowmere.runtime.memory import release_freed_memory
 from lowmere.store.etcd.supervisor import Supervisor
 from lowmere.store.polling import keep_step_with_other_machines
 
@@ -138,6 +139,7 @@ async def _serve(
         if config.outside_copy:  # The API refuses its clients meanwhile, and tells them why.
             start("copy", partial(copy, config), PROMPT_LOOKS)
             await pass_gate(config, WallClock(), supervisor.set_copy_doubt)
+            release_freed_memory()  # It has held the whole store, and the copy.
         for index in range(config.workers):
             start(f"worker-{index}", partial(work, config, index), PATIENT_LOOKS, _compile)
             start(f"relay-{index}", partial(relay, config, index), PROMPT_LOOKS, _compile_relay)

@@ -11,7 +11,7 @@ from lowmere.replica.owner.feeder_owner import Owner
 from lowmere.replica.owner.roster_sync import key_refusal
 from lowmere.replica.ownership.heartbeat import ClusterView
 from lowmere.replica.ownership.placement import Resignation
-from lowmere.replica.ownership.reach import MOST_STRAYS, Reach, Stray, is_out_of_reach
+from lowmere.replica.ownership.reach import FORGET_S, MOST_STRAYS, Reach, Stray, is_out_of_reach
 from lowmere.runtime.clock import Clock
 
 log = logging.getLogger(__name__)
@@ -33,6 +33,7 @@ class Resignations:
         self._reach: WeakKeyDictionary[Owner, Reach] = WeakKeyDictionary()
         self._strays: dict[str, Stray] = {}  # for the next heartbeat
         self._told: dict[str, Stray] = {}  # in the last
+        self._strayed_s = -math.inf  # when any relay last told of one
         self._suspects_s: dict[str, float] = {}  # by farm: the uptime until which it is turned away
 
     async def run_owner(self, owner: Owner, settings: Settings) -> bool:
@@ -77,6 +78,9 @@ class Resignations:
             for feeder_id, each in self.standing.items()
             if abs(round - each.round) < REST_ROUNDS and feeder_id in view.sizes
         }
+        self._strayed_s = time.monotonic() if view.strays else self._strayed_s
+        if not self.standing and time.monotonic() >= self._strayed_s + FORGET_S:
+            return
         for owner in owners:
             with owner.guard:
                 self._review_reach(view, owner, time.monotonic())
