@@ -1,6 +1,8 @@
 """P7: a farm keeps the highest replica list, and drops what a revoked replica alone left in force."""
 
 import dataclasses
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -256,3 +258,15 @@ def test_a_thiefs_prices_do_not_steer_a_farm_that_is_cut_off_after_the_confirmat
         return limits.active_limits(world.moment).outlook.import_price
 
     assert prices_in_fallback(1000.0) == prices_in_fallback(0.1)
+
+
+@pytest.mark.slow
+def test_a_command_checks_a_list_without_loading_the_compiler():
+    program = """
+import sys
+from lowmere.core.protocol.replica_list import ReplicaList, sign_list, verify_list
+from lowmere.core.secagg.mask_keys import public_key
+assert verify_list(sign_list(ReplicaList(1, ()), bytes(32)), public_key(bytes(32))).number == 1
+assert "numba" not in sys.modules
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)

@@ -138,7 +138,8 @@ def verify_list(signed: SignedReplicaList, cluster_key: bytes) -> ReplicaList:
     """The list. Raises Malformed unless the cluster key signed it."""
     if not is_signed(cluster_key, signed.signature, _PURPOSE + signed.body):
         raise Malformed("the replica list is not signed by this cluster's key")
-    return decode(signed.body, ReplicaList)
+    # Format 2 only adds a field. To look for a converter would import them all, in every command.
+    return decode(b"\x02" + signed.body[1:] if signed.body[:1] == b"\x01" else signed.body, ReplicaList)
 
 
 def highest_list(
