@@ -264,9 +264,10 @@ def test_a_thiefs_prices_do_not_steer_a_farm_that_is_cut_off_after_the_confirmat
 def test_a_command_checks_a_list_without_loading_the_compiler():
     program = """
 import sys
-from lowmere.core.protocol.replica_list import ReplicaList, sign_list, verify_list
+from lowmere.core.protocol.replica_list import ListedReplica, ReplicaList, sign_list, verify_list
 from lowmere.core.secagg.mask_keys import public_key
-assert verify_list(sign_list(ReplicaList(1, ()), bytes(32)), public_key(bytes(32))).number == 1
+listed = ReplicaList(1, (ListedReplica("a", 1, bytes(32), bytes(32), b""),))
+assert verify_list(sign_list(listed, bytes(32)), public_key(bytes(32))) == listed
 assert "numba" not in sys.modules
 """
     subprocess.run([sys.executable, "-c", program], check=True)

@@ -49,7 +49,7 @@ class Batcher:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def send(self, request: Request, deadline_s: float, is_witnessed: bool) -> TxnReply:
-        """The reply to a transaction, as the gateway takes it. Raises what sending it would."""
+        """The reply to a transaction, as `Client.call` takes it. Raises what sending it would."""
         only_reads = all("request_range" in each for each in request["success"] + request["failure"])
         if not _may_share(request, only_reads):
             return await self._send(request, deadline_s, is_witnessed)
