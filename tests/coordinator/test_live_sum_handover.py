@@ -1,11 +1,14 @@
 """What an owner's live sum stores, tells and withholds, around the pure machines of tests/secagg."""
 
+import asyncio
+import math
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from lowmere.core.live.feeder_loop import FeederLoop
 from lowmere.core.live.interface import Decision
 from lowmere.core.protocol.codec import decode, encode
 from lowmere.core.protocol.live_sum.absences import Absences
@@ -121,3 +124,22 @@ def test_a_sum_that_its_owner_has_not_timed_gives_its_cut_but_no_increment(is_ti
     reading = PlainSum(RANGES, 0.0, np.random.default_rng(0)).tick(1, START_S, np.ones(10))
     sender.read_sum(reading._replace(is_timed=is_timed))
     assert sender.last.cut and bool(sender.last.increment) == bool(sender.last.export[1]) == is_timed
+
+
+async def test_a_wait_that_is_lost_in_the_wall_clocks_rounding_counts_as_over():
+    clock, advanced = SimulatedClock(START_S), []
+    clock.uptime_s = lambda: 100.0
+    live_sum = LiveSum("f", 1, clock, {}, FeederLoop(), print)
+    live_sum.machine.deals._window_due_s = math.nextafter(100.0, math.inf)
+
+    def advance(now_s: float) -> None:
+        advanced.append(now_s)
+        if now_s >= live_sum.machine.wake_s:
+            live_sum.machine.deals._window_due_s = math.inf
+
+    live_sum.machine.advance = advance
+    running = asyncio.create_task(live_sum.run())
+    for _ in range(20):
+        await asyncio.sleep(0)
+    running.cancel()
+    assert len(advanced) == 1

@@ -36,6 +36,7 @@ from lowmere.store.recovery_marker import RecoveryMarker
 log = logging.getLogger(__name__)
 
 TIMER_SLACK_S = 0.001  # The wall clock and the uptime are never read at quite the same moment.
+SHORTEST_SLEEP_S = 1e-6  # A shorter one is lost in a Unix time's rounding, so the loop would spin.
 
 
 class LiveSum:
@@ -87,8 +88,8 @@ class LiveSum:
         """Do what is due, until cancelled."""
         while True:
             self.take_held()  # No tick may close without a report that came in time.
-            now_s = self._clock.now_s()
-            self.machine.advance(self._clock.uptime_s())
+            now_s, uptime_s, due_s = self._clock.now_s(), self._clock.uptime_s(), self.machine.wake_s
+            self.machine.advance(due_s if 0 < due_s - uptime_s < SHORTEST_SLEEP_S else uptime_s)
             self._flush()
             self._ask_with_no_sum(now_s)
             asks_s = self._asked_s + TICK_S if self._live_loop.meters_branch else now_s + 6 * TICK_S
