@@ -8,6 +8,7 @@ from lowmere.core.live.interface import CapsInForce
 from lowmere.core.live.regulator import Measurement, Regulator
 from lowmere.core.protocol.settings import outlook_at
 from tests.live_loop.feeder_model import BOTH, FIRST, FeederModel, decided
+from tests.open_bugs import still_open
 
 
 def test_catching_up_on_a_quiet_start_leaves_the_margin_for_the_meters_error():
@@ -67,3 +68,19 @@ def test_far_under_the_cap_no_figure_of_the_signal_shows_that_a_machine_starts(e
 
     assert list(signals(60.0)) == list(signals(0.0))
     assert any(each.increment for each in signals(0.0))
+
+
+@pytest.mark.parametrize(
+    "response_s",
+    [
+        5.0,
+        pytest.param(34.0, marks=still_open("rounding would cost slow batteries too much of their charging")),
+    ],
+)
+def test_with_no_meters_the_increments_far_under_the_cap_do_not_follow_the_draw(response_s):
+    def increments(load_kw):
+        feeder = FeederModel(load_kw, 0.0, meters=(), response_s=response_s)
+        feeder.want[:], feeder.sum_noise = 0, 0.001
+        return [feeder.decision.increment for _ in map(feeder.run, [300] + [10] * 12)]
+
+    assert increments(200.0) == increments(260.0) and any(increments(200.0))

@@ -13,3 +13,5 @@ Date: 2027-01-10. Area: live-loop. Test: `tests/live_loop/test_regulator.py`.
 **Fix.** All four figures are rounded down in those steps, export's by the feeder's rating, since its own cap may be 0. The increment stays exact while a test has cut charging. The liar then convicted nobody on 200 seeds.
 
 **What stays.** A farm still sees the draw cross one of those levels. It follows the draw within a tenth of the cap, where the loop needs that, and for the minutes of a test.
+
+**Still open.** Behind the live sum and batteries that are 30 s late, each step waits for both. In 20 hours of random faults, charging fell from 5.5% of the cap to 4.8%, under the 5% that `tests/live_loop/test_random_faults.py` requires. Steps of a tenth gave just under 5.0%, and exact room for one or two minutes after a cut gave 5.0%. So such feeders keep the exact increment, and their farms can read the noisy sum.

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from lowmere.core.grid.arrays import Bools
 from lowmere.core.grid.time import INTERVAL_S, MAX_SKEW_S
-from lowmere.core.limits.overrun import overrun_reserve_kw, slow_reserve_kw
+from lowmere.core.limits.overrun import PROMPT_S, overrun_reserve_kw, slow_reserve_kw
 from lowmere.core.live.constraint import Constraint, slot_at
 from lowmere.core.live.export import Exporters, ExportLease
 from lowmere.core.live.interface import Decision
@@ -122,6 +122,8 @@ def _steer(tick: Tick, constraint: Constraint, state: LoopState) -> Sent | None:
         # A first cut is twice the excess, in case farms use only half of the room. A sum may show less.
         charging_kw = 2 * tick.charging.total_kw if tick.charging else math.inf
         sold_kw = min(constraint.sold_kw[slot_at(now_s)], charging_kw)
+        if not tick.is_metered and response_s > PROMPT_S:  # Each step would wait for slow batteries.
+            seen = seen._replace(is_exact=True)
         parts = own.regulator.decide(now_s, seen, cap_kw, sold_kw, response_s, constraint.steps_ahead(now_s))
     # All farms may lose the signal at once, so they may climb only if the reading has room for all.
     most_kw = min(cap_kw - constraint.allowance_kw[slot_at(now_s)], FULL * cap_kw)

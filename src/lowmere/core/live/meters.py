@@ -210,7 +210,7 @@ class FeederMeters(Struct, dict=True, omit_defaults=True):
         draw_kw = check.corrected_kw(sure_kw, constraint.sums.largest_connection_kw)
         sure_kw = min(max(sure_kw, sure_kw / check.sure_gain), draw_kw) - reading.guessed_kw
         figures = taken_s, draw_kw, draw_kw - sure_kw, 0.0, error_kw
-        return Measurement(*figures, *steering_kw, is_probed=check.has_cut)
+        return Measurement(*figures, *steering_kw, is_exact=check.has_cut)  # Steps would blur a probe.
 
     def flow(self, now_s: float, constraint: Constraint) -> Flow | None:
         """The flow under a cap, with its least and its most; None if no meter has a usable reading."""

@@ -56,7 +56,7 @@ class Measurement(NamedTuple):
     freed_kw: float = 0.0  # of the guard, since a meter vouched for the sum
     lifted_kw: float = 0.0  # the part of `unsure_kw` that is put down to large farms' floors
     load_kw: float = math.inf  # the most of `draw_kw` that would be left if all charging stopped
-    is_probed: bool = False  # A test of the meters has cut charging, which must return in one step.
+    is_exact: bool = False  # Charging must rise in one step, so the increment is not rounded.
 
 
 def aim_kw(cap_kw: float, noise_kw: float, response_s: float) -> float:
@@ -163,7 +163,7 @@ class Regulator(Struct, omit_defaults=True):
         self.stopped_s = min(self.stopped_s, now_s) if cut == 1 else math.inf
         room_kw, spare_kw, scale_kw = -excess_kw, max(-sure_kw, 0.0), max(cap_kw, rating_kw)
         # Room for every battery at once tells nothing, since the signal's figures end at 1.
-        if not seen.is_probed and room_kw - seen.unseen_kw < battery_kw:
+        if not seen.is_exact and room_kw - seen.unseen_kw < battery_kw:
             room_kw = _coarse_kw(room_kw, scale_kw)
         spare_kw = _coarse_kw(spare_kw, scale_kw) if spare_kw < battery_kw else battery_kw
         return cut, _within((room_kw - seen.unseen_kw) / battery_kw, 0.0, 1.0), -spare_kw / battery_kw
