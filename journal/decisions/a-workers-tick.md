@@ -49,7 +49,7 @@ So the worker gathers at its own end, until the moment at which its links would 
 
 | | why not |
 |---|---|
-| [Groups of 4,000 farms](a-workers-tick-larger-groups.patch) where there are ten relays or more | 120 µs, against 115 and 124, with as many batches. Here the farms' own CPU spreads a group's reports, so separate machines might show a gain |
+| Groups of 4,000 farms where there are ten relays or more, in `a-workers-tick-larger-groups.patch` | 120 µs, against 115 and 124, with as many batches. Here the farms' own CPU spreads a group's reports, so separate machines might show a gain |
 | Huge pages for the worker's heap | 114 and 111 µs, against 115 and 118, for 37 MB more |
 | Reserving a tick as it begins | By argument: it saves 0.1 s and no CPU, and an owner that dies while it waits for reports would cost its successor that tick |
 | Beats every second between replicas | By argument: it saves about 5 µs, and a link would be lost after a shorter stall |
