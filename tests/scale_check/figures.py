@@ -28,7 +28,10 @@ class Figures:
     @classmethod
     def read(cls, run: Run, out: Path) -> "Figures":
         lines = (line for path in out.rglob("costs-*.jsonl") for line in path.read_text().splitlines())
-        return cls(run, read_records(out), list(map(json.loads, lines)))
+        costs = list(map(json.loads, lines))
+        if missing := set(range(len(run.plan.servers))) - {each["replica"] for each in costs}:
+            raise SystemExit(f"{out} has no costs of replica {min(missing)}, so the figures would be too low")
+        return cls(run, read_records(out), costs)
 
     def summary(self) -> dict[str, float]:
         """The figures of the time in which replicas were paused, and of that round; or else of all rounds."""
@@ -96,11 +99,13 @@ class Figures:
         touches = (next_s > from_s) & (at_s < until_s)
         np.maximum.at(gaps_s, farm[touches], (next_s - at_s)[touches])
         has_lapsed[farm[np.maximum(lapses_s, from_s) < np.minimum(next_s, until_s)]] = True
-        away, counts = self.tables["away"], self.has_battery.copy()
-        counts[away["farm"][(away["from_s"] < until_s) & (away["until_s"] + LIFE_S > from_s)].astype(int)] = (
-            False
-        )
+        counts = self.has_battery & ~self._is_away(from_s, until_s)
         return gaps_s[counts], has_lapsed[counts]
+
+    def _is_away(self, from_s: float, until_s: float) -> np.ndarray:
+        away = self.tables["away"]
+        farms = away["farm"][(away["from_s"] < until_s) & (away["until_s"] + LIFE_S > from_s)]
+        return np.isin(np.arange(self.run.plan.farms), farms)
 
     def first_signal_s(self) -> np.ndarray:
         """From when all farms were to start. With no signal, that is until the run's end."""
@@ -205,7 +210,8 @@ class Figures:
 
     def _operators_waits(self) -> dict[str, float | None]:
         changes_s, statuses_s = (self.tables[name]["took_s"] for name in ("changes", "statuses"))
-        heard_s = self._by_farm(self.tables["capped"], "at_s", self.run.end_s)[self.feeder == 0]
+        can_hear = (self.feeder == 0) & ~self._is_away(self.run.emergency_s, self.run.emergency_s + LIFE_S)
+        heard_s = self._by_farm(self.tables["capped"], "at_s", self.run.end_s)[can_hear]
         return {
             "change_p50_s": quantile(changes_s, 0.5),
             "change_max_s": quantile(changes_s, 1),

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lowmere.lab.fleet.faults import Chances
+from lowmere.provision.folders import Server
 from tests.scale_check.figures import Figures
 from tests.scale_check.plan import Plan, Run
 from tests.scale_check.records import Records, read_records, where
@@ -134,3 +136,10 @@ def test_a_cheap_spell_after_the_quiet_time_does_not_lower_a_ticks_cost(run, tab
         for at_s in TICKS_S
     ]
     assert Figures(run, tables, costs).summary()["tick_cpu_us"] == 100
+
+
+def test_a_run_whose_replica_left_no_costs_has_no_figures(run, tmp_path):
+    run.plan = replace(run.plan, servers=(Server("a", "a", 7400, 1), Server("b", "b", 7400, 1)))
+    (tmp_path / "costs-0.jsonl").write_text('{"replica": 0}')
+    with pytest.raises(SystemExit, match="no costs of replica 1"):
+        Figures.read(run, tmp_path)
