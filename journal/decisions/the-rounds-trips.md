@@ -33,6 +33,9 @@ Milliseconds: medians over farms, so they don't add up exactly. A write took 18,
 
 The whole turnaround is noisy: one feeder has a large part of the farms, and one lost handshake sets the p99. The steps are steady.
 
+At full size, 399a7e3e had all but the relay's pauses and the copy's wait for a majority. In one run, with two replicas cut off, the median was 1.08 s, and the p99 of feeders that were not caught 1.54, where 0.7.0's was 2.9.
+Its medians were 0.08 s to the check, 0.56 to the query, 0.68 to the request to unmask, and 1.07 to the outcome. That last step took 0.39 s, against 0.25 on the rig with the same code. **The difference was not traced.**
+
 ## The changes
 
 **One write before the check.** The last updates, the seal, the merge and the first attempt wait for no farm. `RoundMachine.following` works them out together, and they keep their own keys, so 0.7.0 reads them.
