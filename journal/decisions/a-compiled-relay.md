@@ -19,7 +19,7 @@ Before, the interpreter had 53% of a relay's samples, the kernel 23%, and the ci
 | µs for a farm and tick | 6,000 farms, 300 feeders, 5 links | 6,600 farms, 1,000 feeders, 15 links | 300 farms, one feeder, 3 links | KB for a farm's keys and records | kept |
 |---|---|---|---|---|---|
 | before | 49, 48, 49 | 61, 63, 64 | 130, 132, 123 | 5.6 | |
-| [leaner Python](a-compiled-relay-lean-python.patch): keys as bytes, fewer objects, and the hold below | 44, 45, 49 | 55, 60, 58 | 124, 120, 118 | 1.9 | no |
+| leaner Python, in `a-compiled-relay-lean-python.patch`: keys as bytes, fewer objects, and the hold below | 44, 45, 49 | 55, 60, 58 | 124, 120, 118 | 1.9 | no |
 | **compiled batches** | 35, 35, 36 | 52, 51, 51 | 103, 112, 110 | 3.0 | yes |
 | **and datagrams wait in the kernel during a hold** | 30, 32, 32 | 45, 44, 46 | 110, 108, 113; it has no hold | 2.9 | yes |
 
