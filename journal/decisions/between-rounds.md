@@ -53,7 +53,7 @@ CPU in µs, for etcd and for a bare caller, with one member and 4 ms between req
 | gRPC with framing of our own | 855; 433 | 1,344; 489 | 1,701; 607 | 2,789; 1,224 |
 | that, on a Unix socket with no TLS | 647; 328 | 1,044; 384 | 1,453; 455 | 2,067; 859 |
 
-Our own framing was the quickest, and was in use for a while. It was taken out, since the project stands on well-kept libraries, and under the store above all. [Its patch](between-rounds-own-framing.patch) is kept.
+Our own framing was the quickest, and was in use for a while. It was taken out, since the project stands on well-kept libraries, and under the store above all. Its patch (`between-rounds-own-framing.patch`) is kept.
 **So a small request now costs its caller half as much again as it did**: 1,690 µs in the whole client, against 1,090 with JSON and about 1,050 with that patch, in a later run. etcd saves a little more than that, and 1.4 to 8 ms on larger ones.
 That is why the supervisors gained nothing by asking less. `jh2` was a tenth quicker than `h2`. `grpcio` can't say whose key answered.
 The Unix socket would have left the port with JSON only, for witnesses. With the gateway on that socket, and no other change, etcd saved 15 to 25%. `GOGC=400` saved under 10%, and costs memory.
