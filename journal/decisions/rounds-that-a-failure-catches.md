@@ -64,10 +64,10 @@ One relay, 3,000 farms and a stand-in worker, on this busy machine, in turn. Eac
 |---|---|---|---|
 | before | 4.24, 4.02, 4.53 | 2.50, 2.40, 2.67 | 42.7 |
 | the handshakes' thread waits for its own sockets | 3.37, 3.97, 3.79 | 1.93, 2.31, 2.19 | 42.7 |
-| and the certificate is read once | 3.56, 3.97, 3.60 | 1.98, 2.25, 2.04 | 41.4 |
+| and the certificate is read once; taken back | 3.56, 3.97, 3.60 | 1.98, 2.25, 2.04 | 41.4 |
 
-So it fell by about an eighth, and the second change's part is within the noise. **It is still far from the limit of 0.5 ms.**
-What is left is OpenSSL 3.0's handshake (40%), the card's two signatures (11%), reading the certificate (6%), and socket calls (about 12%). No other function has over 3%.
+So it fell by about an eighth. The second change's gain was within the noise, and it lost a check: only `ssl`'s own decoding refuses a certificate whose host names can't be read. A test of forged certificates caught that. **It is still far from the limit of 0.5 ms.**
+With both, what was left was OpenSSL 3.0's handshake (40%), the card's two signatures (11%), reading the certificate (6%), and socket calls (about 12%). No other function has over 3%.
 
 | option | measured by itself | why not |
 |---|---|---|

@@ -14,11 +14,12 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from itertools import islice
-from typing import NoReturn
+from typing import Any, NoReturn
 
+from lowmere.runtime.pki.authority import fingerprint
 from lowmere.runtime.pki.connection_limiter import ConnectionLimiter, InboundConnection
 from lowmere.runtime.pki.handshakes import handshake_backlog
-from lowmere.runtime.pki.tls import CertifiedPeer, certified_peer
+from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.runtime.pki.tls_transport import accept_tls
 from lowmere.runtime.read_queue import ReadQueue
 from lowmere.runtime.resolver import RemoteResolver
@@ -66,9 +67,10 @@ async def _addresses_of(host: str) -> list[str]:
         return []
 
 
-def _name_of(peer: CertifiedPeer) -> str:
+def _name_in(certificate: dict[str, Any]) -> str:
     """A farm's name; or a meter's with its feeder's, since one replica's key speaks for many meters."""
-    return peer.name if peer.metered_feeder is None else f"{peer.metered_feeder}/{peer.name}"
+    name, feeder_id = common_name(certificate), metered_feeder(certificate)
+    return name if feeder_id is None else f"{feeder_id}/{name}"
 
 
 class _Unproven:
@@ -213,7 +215,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 connection.transport = transport = await accept_tls(accepted, self._tls, connection.http)
-            holder = _name_of(peer := certified_peer(transport)), peer.fingerprint
+            holder = _name_in(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
         except Exception:  # It has gone, or its certificate has no name, or a key that can't be read.
             self._close(connection)
             return

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import math
 import ssl
@@ -28,7 +29,8 @@ from lowmere.replica.link.admission import CONNECTIONS_PER_FARM, HandshakeLimite
 from lowmere.replica.link.batches import MAX_BATCH_BYTES, Wire
 from lowmere.replica.link.coalescing import Coalescer
 from lowmere.replica.link.greeting import read_message
-from lowmere.runtime.pki.tls import CertifiedPeer, certified_peer
+from lowmere.runtime.pki.authority import public_der
+from lowmere.runtime.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.runtime.pki.tls_transport import TlsTransport
 from lowmere.runtime.pki.websocket import receive_bytes
 from lowmere.runtime.tcp_info import TcpInfo, tcp_info
@@ -95,7 +97,7 @@ class PeerSocket:
 
     def __init__(
         self,
-        peer: CertifiedPeer,
+        site_id: str,
         websocket: web.WebSocketResponse,
         transport: asyncio.Transport,
         bad_peers: RateLimitedLog,
@@ -104,12 +106,17 @@ class PeerSocket:
     ) -> None:
         self._on_message = on_message
         self.admit = admit  # Call it once the register has accepted the key.
-        self.site_id = peer.name  # or the id of a meter
-        self.key_der, self.fingerprint = peer.key_der, peer.fingerprint
+        self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
+        self.key_der = public_der(peer_key(transport))
         self._burst_bytes = self._longest_burst_bytes = 0  # of long messages, in one turn of the event loop
         self.count_silence_by(int)
         self.count_rate_by(time.monotonic)
+
+    @property
+    def fingerprint(self) -> bytes:
+        """The SHA-256 of the peer's TLS key."""
+        return hashlib.sha256(self.key_der).digest()
 
     def count_rate_by(self, uptime_s: Callable[[], float]) -> None:
         """Apply the limit on messages a second by this clock, from now on."""
@@ -199,8 +206,8 @@ class Workers(NamedTuple):
 
 def _turn_away(request: web.BaseRequest, bad_peers: RateLimitedLog) -> web.Response:
     if transport := request.transport:
-        if not transport.is_closing():
-            bad_peers.add(certified_peer(transport).name, "malformed: not a request for a plain WebSocket")
+        if certificate := transport.get_extra_info("peercert"):
+            bad_peers.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
         transport.abort()
     return web.Response(status=400)
 
@@ -281,21 +288,21 @@ async def serve(
             autoping=False,
         )
         transport = request.transport
-        if not transport or transport.is_closing() or not _is_plain(request):
+        certificate = transport and transport.get_extra_info("peercert")
+        if not transport or not certificate or not _is_plain(request, websocket):
             return _turn_away(request, bad_peers)
-        peer, admit = certified_peer(transport), partial(limiter.admit, request.protocol)
-        connection = PeerSocket(peer, websocket, transport, bad_peers, admit, coalescer.note_message)
+        admit = partial(limiter.admit, request.protocol)
+        connection = PeerSocket(
+            common_name(certificate), websocket, transport, bad_peers, admit, coalescer.note_message
+        )
         if is_link and not (workers and workers.is_listed(connection.fingerprint)):
             transport.abort()
             return web.Response(status=403)
         with contextlib.suppress(ConnectionError):
             websocket.headers.update(headers())
-            if (feeder_id := peer.metered_feeder) is None and not is_link:
+            if (feeder_id := metered_feeder(certificate)) is None and not is_link:
                 websocket.headers.update(farms_headers(connection.site_id, connection.fingerprint))
-            try:
-                await websocket.prepare(request)
-            except (web.HTTPException, ValueError):  # The second is for a key that is not ASCII.
-                return _turn_away(request, bad_peers)
+            await websocket.prepare(request)
             if is_link and workers:
                 admit()
                 if isinstance(transport, TlsTransport):
@@ -335,5 +342,10 @@ async def serve(
         await limiter.serve(host, port)
 
 
-def _is_plain(request: web.BaseRequest) -> bool:
-    return not request.body_exists and hdrs.SEC_WEBSOCKET_PROTOCOL not in request.headers
+def _is_plain(request: web.BaseRequest, websocket: web.WebSocketResponse) -> bool:
+    if request.body_exists or hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
+        return False
+    try:
+        return websocket.can_prepare(request).ok
+    except ValueError:  # a key that is not ASCII
+        return False

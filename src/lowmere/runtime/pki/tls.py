@@ -1,18 +1,14 @@
 """Mutual TLS. Replicas and farms have separate authorities, so a farm's certificate opens nothing on etcd."""
 
 import asyncio
-import hashlib
 import ssl
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
-from cryptography.x509.oid import NameOID
 from msgspec import Struct
-
-from lowmere.runtime.pki.authority import public_der
 
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,36 +55,9 @@ def trusting(file: Path | str | None = None, certificates: bytes | None = None) 
     return context
 
 
-class CertifiedPeer(NamedTuple):
-    """What a verified peer's certificate says of it."""
-
-    name: str
-    metered_feeder: str | None  # whose meter it is; None for a farm
-    key_der: bytes
-    fingerprint: bytes  # of that key
-
-
-def certified_peer(transport: asyncio.BaseTransport) -> CertifiedPeer:
-    """Who is at the other end of an open connection. Raises KeyError if its certificate has no name."""
-    return _peer_in(_certificate_of(transport))
-
-
 def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
     """The public key in a verified peer's certificate. Only a forged one holds another kind."""
-    return _key_in(_certificate_of(transport))
-
-
-def _certificate_of(transport: asyncio.BaseTransport) -> bytes:
-    return cast(bytes, transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
-
-
-@lru_cache(maxsize=512)  # It is asked for after the handshake, and again with the first request.
-def _peer_in(der: bytes) -> CertifiedPeer:
-    certificate = x509.load_der_x509_certificate(der)
-    subject = {each.oid: str(each.value) for each in certificate.subject}
-    name, feeder_id = subject[NameOID.COMMON_NAME], subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME)
-    key_der = public_der(certificate.public_key())
-    return CertifiedPeer(name, feeder_id, key_der, hashlib.sha256(key_der).digest())
+    return _key_in(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
 
 @lru_cache(maxsize=512)  # A connection's key is asked for more than once.
@@ -98,4 +67,13 @@ def _key_in(der: bytes) -> EllipticCurvePublicKey:
 
 def common_name(peer_certificate: dict[str, Any]) -> str:
     """The name that a verified peer's certificate gives it."""
-    return str(dict(field[0] for field in peer_certificate["subject"])["commonName"])
+    return _subject(peer_certificate)["commonName"]
+
+
+def metered_feeder(peer_certificate: dict[str, Any]) -> str | None:
+    """The feeder whose meter a verified peer is, or None if it is a farm."""
+    return _subject(peer_certificate).get("organizationalUnitName")
+
+
+def _subject(peer_certificate: dict[str, Any]) -> dict[str, str]:
+    return dict(field[0] for field in peer_certificate["subject"])

@@ -9,6 +9,7 @@ import contextlib
 import os
 import socket
 import ssl
+from typing import Any
 
 from lowmere.runtime.pki.handshakes import shake_hands
 from lowmere.runtime.read_queue import ReadQueue
@@ -58,6 +59,12 @@ class TlsTransport(asyncio.Transport):
             self.pause_reading()
             self._reader = queue
             self.resume_reading()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        """As asyncio's. The peer's certificate is large once parsed, so it is not kept."""
+        if name == "peercert" and self._protocol:
+            return self._line.getpeercert()
+        return super().get_extra_info(name, default)
 
     def is_closing(self) -> bool:
         """Whether either side has ended the connection."""
