@@ -41,7 +41,7 @@ NOT_SAVED = {
         Ledger: *
     """,
     "It is of the last readings, and no signal is sent without new ones": """
-        CheckedSum: reading flows _lifted_kw
+        CheckedSum: reading flows _explained_kw
         CheckingMeters: _vouched_s
         ConstraintLog: read_s _latest _has_no_sum
         FeederLoop: _has_new_reading _known_s

@@ -29,7 +29,7 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         self.meter_ids: Collection[str] = ()  # of those that check it
         self.reading: SumReading | None = None  # the last, of either quantity
         self.flows: dict[int, Flow] = {}  # by side: what the last sum of draws stands for
-        self._lifted_kw = 0.0, 0.0  # what floors are taken to add to that sum, and the most that they can
+        self._explained_kw = 0.0  # of that sum: what the hourly sum puts down to large farms' floors
 
     def enrol(self, meter_ids: Collection[str]) -> None:
         """Go by these meters, and forget what any other showed."""
@@ -50,7 +50,7 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         self.reading, most_kw = reading, on_import.sums.lifted_kw(reading)
         present, cap_kw = ~reading.absent, on_import.cap_kw(now_s)
         explained = most_kw and explained_kw(on_import.sums.bounds, present, slot_at(now_s), cap_kw, means)
-        self._lifted_kw = min(explained, most_kw), most_kw
+        self._explained_kw = min(explained, most_kw)
         self.checking.note_question(reading.taken_s)
         seen = self._import(now_s, reading, on_import, ledger, response_s)
         draw, export = on_import.sums.flows(reading, seen, on_import.cap_kw(now_s))
@@ -93,14 +93,17 @@ class CheckedSum(Struct, dict=True, omit_defaults=True):
         counted_s = response_s + rounding_s(now_s, reading.taken_s)
         excess_kw = max(self.checking.beyond_sum_kw(now_s, 1).values(), default=0.0)
         seen = constraint.sums.measure(reading, slot_at(now_s), ledger, counted_s, excess_kw)
-        explained, most_kw = self._lifted_kw
-        lifted_kw = most_kw if self.checking.is_answering(now_s) else explained  # A meter would tell.
+        lifted_kw = self._lifted_kw(now_s, reading, constraint)
         seen = seen._replace(unsure_kw=seen.unsure_kw + lifted_kw, lifted_kw=lifted_kw)
         guard_kw = seen.reserves_kw["guard_kw"]
         slack_kw = unnoticed_kw(constraint.cap_kw(now_s), seen.noise_kw)
         freed_kw = self.checking.freed_kw(now_s, guard_kw, slack_kw, response_s)
         left_kw = {**seen.reserves_kw, "guard_kw": guard_kw - freed_kw}
         return seen._replace(reserve_kw=seen.reserve_kw - freed_kw, reserves_kw=left_kw, freed_kw=freed_kw)
+
+    def _lifted_kw(self, now_s: float, reading: SumReading, constraint: Constraint) -> float:
+        """The part of the sum that is put down to floors: all that they can add, if a meter would tell."""
+        return constraint.sums.lifted_kw(reading) if self.checking.is_answering(now_s) else self._explained_kw
 
     def _with_unlisted_export(
         self, now_s: float, seen: Measurement, cap_kw: float, rating_kw: float
