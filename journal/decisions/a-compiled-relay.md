@@ -30,6 +30,10 @@ In `benchmarks/scale here`, with three relays, they took 48 µs with 7,000 farms
 Those runs were not side by side, their feeders differ, and the links' own changes are in them. In the run of 6,000 a replica was paused: no grant lapsed, and none of 1,858 sums was wrong.
 The run of 7,000 lapsed 15% of grants in its round, when four compilers were started on its cores and made its farms 6 s late.
 
+**At 100,000 farms on separate machines the gain is smaller than the stand-ins suggest.** Relays took about 125 µs in 0.7.0. At 399a7e3e, which also has the links' changes, one run gave 71. Another gave 87, with one replica's record missing, so about 109.
+Processors differ between such runs. Those windows also held 100 to 300 handshakes, 1,700 pings and 3,000 datagrams over TLS in each tick, which the stand-ins leave out.
+0.7.0 had 1,800 over TLS, and the cause of the rise was not found. Replies that overflowed the send buffer would do it: that was enlarged only after these runs, and the benchmark counts only drops on receiving.
+
 ## The options
 
 | option | verdict |
