@@ -21,23 +21,35 @@ from tests.open_bugs import still_open
 EVENING = (SLOTS >= 64) & (SLOTS < 80)
 
 
-def evening_limit_kw(evenings_kw, charge, prices):
-    """The limit on a month's first evening, after a week with these evenings' loads."""
-    now, history = MONTH.start, MeterHistory.of(SITE)
+def evening_limit_kw(evenings_kw, charge, prices, tonight_kw=None):
+    """The limit on a month's first evening, after a week with these evenings' loads.
+
+    It is planned at midnight, or as that evening begins with `tonight_kw`.
+    """
+    late = int(EVENING.argmax()) if tonight_kw else 0
+    now, history, prices = MONTH.start + late, MeterHistory.of(SITE), np.roll(prices, -late)
     load_kw = np.concatenate([np.where(EVENING, kw, 10.0) + SLOTS % 2 / 100 for kw in evenings_kw])
-    history.record(now - WEEK, load_kw, np.zeros(WEEK))
+    history.record(now - WEEK, np.roll(load_kw, -late), np.zeros(WEEK))
     outlook = RoundInputs(
         now, now, pack(prices), pack(0 * prices), 1.0, b"", demand=DemandTariff("UTC", (charge,))
     )
     inputs = PlanInputs(prices, 0 * prices, np.full(DAY, 400.0), np.zeros(DAY))
-    known = now, history.week_before(now), None, 100.0
-    return PeakPlanner().limited(inputs, SITE, outlook, *known).peak_limit_kw[EVENING].max()
+    known = now, history.week_before(now), tonight_kw and (tonight_kw, 0.0), 100.0
+    limit_kw = PeakPlanner().limited(inputs, SITE, outlook, *known).peak_limit_kw
+    return np.roll(limit_kw, late)[EVENING].max()
 
 
 @pytest.mark.parametrize("odd_kw", [40, 70, 120])
 def test_one_odd_day_lets_charging_set_no_higher_peak_in_the_next_month(odd_kw):
     evenings_kw = [40, 40, 40, odd_kw, 40, 40, 40]
     assert evening_limit_kw(evenings_kw, DemandCharge(price_per_kw=12.0), CHEAP_NIGHT) < 45
+
+
+@pytest.mark.parametrize("heavy_days", [1, 2, 3])
+def test_a_heavy_evening_that_returns_is_shaved_to_a_level_that_the_battery_can_hold(heavy_days):
+    """100 kWh can take 24 kW off four hours. Under a lower limit it runs out before the peak ends."""
+    evenings_kw = [25] * (7 - heavy_days) + [60] * heavy_days
+    assert 36 < evening_limit_kw(evenings_kw, DemandCharge(price_per_kw=12.0), np.full(DAY, 0.22), 60.0) < 40
 
 
 @pytest.mark.parametrize("weekend_kw", [40, 50, 80])

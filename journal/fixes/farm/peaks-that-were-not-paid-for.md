@@ -6,6 +6,6 @@ Date: 2027-01-10. Area: planner. Test: `tests/tariffs/test_odd_peaks.py`.
 
 **Cause.** No level was tried under what the week's worst day needed, as if that day were sure to return. And a charge's hours were laid on all seven past days.
 
-**Fix.** A past day counts for a charge only on its own days of the week, in the levels and in the reserve. The levels are chosen without days whose peak is over 1.5 times the median day's. The reserve still covers those, so one that returns is shaved.
+**Fix.** A past day counts for a charge only on its own days of the week, in the levels and in the reserve. The levels are chosen without days whose peak is over 1.5 times the median day's. The reserve still covers those, and [one that returns is shaved](a-heavy-day-that-returned-was-not-shaved.md).
 
 **Cost.** [The decision](../../decisions/demand-charges.md#odd-days) has the trials.

@@ -6,8 +6,8 @@ For each charge, in its hours, the limit is the highest of three figures:
 2. The level that pays best. Once a day the last week is run again under a few levels, and the one with the
    lowest bill for the rest of the month wins. So a new peak is set only if cheap energy earns it back. A day
    that stands far above the others is left out, since a peak that is only feared is not paid for.
-3. While the load is over those, the lowest level that the present charge can hold on a middling day. A
-   battery that ran out in mid-peak would have shaved for nothing.
+3. While the load is over those, the lowest level that the present charge can hold on a middling day of
+   those with such a load. A battery that ran out in mid-peak would have shaved for nothing.
 
 A past day counts for a charge only if that holds on its day of the week.
 """
@@ -110,7 +110,8 @@ class PeakPlanner:
                 holds, load_kw = tariff.holds(charge, month, day), float(coming_kw[:, 0].min())
                 counts = holds & _on_its_weekdays(tariff, charge, now)
                 if holds[0] and load_kw > level_kw:
-                    usable_kwh, like_kw = above_backup_kwh(site, stored_kwh), coming_kw[counts[:, 0]]
+                    usable_kwh = above_backup_kwh(site, stored_kwh)
+                    like_kw = coming_kw[_days_like_today(days_kw, counts, load_kw)]
                     held_kw = sorted(lowest_peak_kw(each, holds, battery, usable_kwh) for each in like_kw)
                     level_kw = max(level_kw, min(held_kw[len(held_kw) // 2], load_kw))
                 limit_kw[counts] = np.minimum(limit_kw[counts], level_kw)
@@ -145,6 +146,12 @@ def _on_its_weekdays(tariff: DemandTariff, charge: DemandCharge, now: int) -> Bo
     span = range(first := now - now % DAY, first + WEEK + DAY)
     whole_days = DemandCharge(days=charge.days, price_per_kw=0.0)
     return tariff.holds(whole_days, span, range(now, now + WEEK)).reshape(-1, DAY)
+
+
+def _days_like_today(days_kw: Floats, counts: Bools, load_kw: float) -> Bools:
+    """The days that count now, less those whose peaks are far under the present load, if that leaves any."""
+    is_like: Bools = counts[:, 0] & (ODD * np.where(counts, days_kw, 0.0).max(1) >= load_kw)
+    return is_like if is_like.any() else counts[:, 0]
 
 
 def _without_odd_days(days_kw: Floats, holds: Bools) -> Floats:
