@@ -11,10 +11,12 @@ from lowmere.core.control.health import Condition
 from lowmere.core.control.planner import Targets
 from lowmere.core.control.step import Bounds
 from lowmere.core.grid.tariff import SiteLimit
+from lowmere.core.protocol.joining import Application
 from lowmere.farm.page.render import _now as page_section
 from lowmere.farm.page.sent import SENT_GROUPS
 from lowmere.farm.reason import Situation, reason
 from lowmere.farm.summary import MESSAGE_MEANINGS
+from lowmere.farm.weather import WeatherRequest
 from tests.farm.rig import NOW, SITE, Rig
 
 
@@ -75,6 +77,7 @@ def test_the_sentence_never_disagrees_with_the_measured_power(setpoint_kw, measu
 
 
 def test_the_page_has_plain_words_for_every_kind_of_message():
+    assert {Application.__name__, WeatherRequest.__name__} <= MESSAGE_MEANINGS.keys()
     assert sorted(kind for group in SENT_GROUPS for kind in group.kinds) == sorted(MESSAGE_MEANINGS)
 
 

@@ -15,6 +15,8 @@ from lowmere.farm.status import RunningStatus, ask, is_claimed
 from lowmere.runtime.clock import INTERVAL_S
 
 MESSAGE_MEANINGS = {
+    "Application": "the farm's name and public keys, to join the co-op",
+    "WeatherRequest": "to the weather service: the farm's place to 0.1 degrees, and any key for that service",
     "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', and the time by its clock",

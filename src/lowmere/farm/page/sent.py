@@ -15,7 +15,7 @@ SENT_GROUPS = (
     SentGroup(
         "Keeping in touch",
         "the farm's name, its listed sizes, its public keys, the time, and which caps it has heard",
-        ("Hello", "Ping", "Renew", "EditionWanted"),
+        ("Application", "Hello", "Ping", "Renew", "EditionWanted"),
     ),
     SentGroup(
         "Health reports",
@@ -46,5 +46,10 @@ SENT_GROUPS = (
         "Receipts",
         "that the farm has saved the co-op's new limits, or a copy of them that the co-op had lost",
         ("Ack", "SiteConfigAck", "NewerVersion"),
+    ),
+    SentGroup(
+        "Asking for the weather",
+        "the farm's place to about 10 km, which goes to the weather service and not to the co-op",
+        ("WeatherRequest",),
     ),
 )
