@@ -74,6 +74,13 @@ def test_load_that_solar_covers_raises_no_alarm():
     assert not slots_with_an_alarm(coop.run())
 
 
+@pytest.mark.parametrize(("pole_kw", "slots"), [(45.0, DAY), (30.0, 0)])
+def test_the_neighbours_solar_does_not_hide_an_overload_of_farms_that_have_none(pole_kw, slots):
+    coop = with_a_pole(np.where(ON_THE_POLE, pole_kw, 20.0))
+    coop.solar_kw = 2 * coop.demand_kw * np.tile(~ON_THE_POLE & (abs(SLOTS - 48) < 20), 16)
+    assert len(slots_with_an_alarm(coop.run())) == slots
+
+
 def test_one_farm_with_no_sun_that_passes_the_cap_alone_is_told_however_little_the_others_draw_then():
     demand_kw = IN_TURN_KW.copy()
     demand_kw[:3], demand_kw[0, 24:32] = 1.0, 120.0
@@ -88,6 +95,13 @@ def test_pumps_that_take_turns_among_neighbours_with_steady_loads_raise_no_alarm
 @still_open("its farms are taken to draw the same part of their peaks as their neighbours")
 def test_a_steady_overload_among_neighbours_that_take_turns_raises_the_alarm():
     assert slots_with_an_alarm(with_a_pole(np.where(ON_THE_POLE, 40.0, IN_TURN_KW)).run())
+
+
+@still_open("no farm says how large its panels are, so its neighbours' are taken for its own")
+def test_the_neighbours_solar_does_not_hide_an_overload_of_farms_with_small_panels():
+    coop = with_a_pole(np.where(ON_THE_POLE, 45.0, 20.0))
+    coop.solar_kw = coop.demand_kw * np.tile(np.where(ON_THE_POLE, 0.05, 2.0) * (abs(SLOTS - 48) < 20), 16)
+    assert len(slots_with_an_alarm(coop.run())) == DAY
 
 
 @still_open("nothing that three farms may send shows their load before they declare their next peaks")

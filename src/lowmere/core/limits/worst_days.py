@@ -38,6 +38,11 @@ class DaysSum(Struct, frozen=True):
     missing: tuple[str, ...]  # the farms of that roster that it lacks
     days_kw: bytes  # packed, day x block, with any demand that readings may not show
 
+    def mean_demand_kw(self) -> Floats:
+        """By slot, the week's mean of its block's highest demand, as if there were no sun."""
+        demand_kw: Floats = _days_kw(self).mean(0).repeat(BLOCK)
+        return demand_kw
+
 
 class AbsentGroup(Struct, frozen=True):
     """Farms that left the sums together, and have not come back."""

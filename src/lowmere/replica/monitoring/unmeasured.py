@@ -48,7 +48,7 @@ def declared_loads(feeder: Feeder, merge_state: bytes) -> dict[str, DeclaredLoad
     peaks_kw = with_losses * farms.usual_kw * ~farms.is_unheard[:, None]
     is_dark = _is_dark(farms) | np.isin(farms.site_ids, state.sunless)[:, None]
     above = {each.branch_id: feeder.tree.nearest_summed(each.branch_id) for each in unsummed}
-    drawn_parts = {name: _drawn_part(feeder, state, farms, name) for name in set(above.values())}
+    drawn_parts = {name: _drawn_parts(feeder, state, farms, is_dark, name) for name in set(above.values())}
     for branch in unsummed:
         own = feeder.on_branch(branch)
         members = np.array([rows[site.site_id] for site in own.installed_sites], int)
@@ -57,7 +57,8 @@ def declared_loads(feeder: Feeder, merge_state: bytes) -> dict[str, DeclaredLoad
         if (drawn := drawn_parts[above[branch.branch_id]]) is None:
             likely_kw = one_kw, together_kw / USUAL_GRAIN
         else:
-            likely_kw = (np.maximum(drawn * together_kw, one_kw * is_dark[members].all(0)),) * 2
+            with_sun_kw, with_none_kw = drawn[0] * together_kw, np.maximum(drawn[1] * together_kw, one_kw)
+            likely_kw = (np.where(is_dark[members].all(0), with_none_kw, with_sun_kw),) * 2
         loads[branch.branch_id] = DeclaredLoad(branch.cap_kw, with_losses * float(highest_kw), *likely_kw)
     return loads
 
@@ -69,18 +70,23 @@ def _is_dark(farms: FarmBounds) -> Bools:
     return is_dark
 
 
-def _drawn_part(feeder: Feeder, state: CheckState, farms: FarmBounds, name: str) -> Floats | None:
+def _drawn_parts(
+    feeder: Feeder, state: CheckState, farms: FarmBounds, is_dark: Bools, name: str
+) -> tuple[Floats, Floats] | None:
     """By slot, the mean load of a summed branch or of the feeder, over its farms' usual peaks.
 
-    None if it has had no sum for a day.
+    The second is for farms that have no sun, whose overload the others' solar would hide. None if it has had
+    no sum for a day.
     """
     members = summed_under(feeder, name)
     last = state.worst_days.get(name, WorstDays()).last_of(tuple(compress(farms.site_ids, members)))
     if not (last and name in state.last_sums):
         return None
     summed = members & ~farms.is_unheard & ~np.isin(farms.site_ids, last.missing)
-    drawn: Floats = unpack(state.last_sums[name].load_kw) / (summed @ farms.usual_kw).clip(1.0)
-    return drawn.clip(max=1)
+    peaks_kw = (summed @ farms.usual_kw).clip(1.0)
+    drawn = (unpack(state.last_sums[name].load_kw) / peaks_kw).clip(max=1)
+    demanded = (last.mean_demand_kw() / peaks_kw).clip(max=1 / USUAL_GRAIN)
+    return drawn, np.where(is_dark[summed].all(0), drawn, np.maximum(drawn, demanded))
 
 
 def doubted_branches(
