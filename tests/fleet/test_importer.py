@@ -210,7 +210,8 @@ def test_excels_short_dates_a_total_and_a_name_in_capitals_are_read(source):
 
 def test_even_a_short_gap_is_told(source):
     edit(source / f"meters/{FIRST}.csv", lambda lines: lines[:100] + lines[103:])
-    assert f"{FIRST}.csv lacks 3, the first at {when(MADE.first_interval + 99)}" in imported(source)
+    # The row after the three could be their total, so it is left out too.
+    assert f"{FIRST}.csv lacks 4, the first at {when(MADE.first_interval + 99)}" in imported(source)
 
 
 def test_a_long_gap_is_filled_from_the_days_beside_it_and_not_from_its_two_ends(source):

@@ -197,7 +197,7 @@ BUGS = {
     "increments in flight are forgotten": Bug(
         "late meters",
         "core/live/regulator.py",
-        "increment = _within(",
+        "room_kw, spare_kw, scale_kw =",
         "seen = seen._replace(unseen_kw=0.0)",
         {Invariant.INCREMENT},
     ),
