@@ -8,6 +8,6 @@ Date: 2027-01-10. Area: farm. Test: `tests/farm/test_round_start.py`.
 
 **Fix.** It charges nothing until it has answered a check again. A revoked farm can't tell that it was not moved, so it stops charging too.
 
-**A feeder that was removed** has no owner to turn it away, and relays answered as if that owner were only late. Workers now send relays a digest of each feeder's id. A relay turns a farm away for good if its feeder has no owner and is on no linked worker's list, while most of them reach the store. A farm that dials within a beat of its feeder's creation may be turned away once, and dials again. That costs 4 bytes for each feeder in each `Registered`. Its test is in `tests/coordinator/test_removed_feeders.py`.
+**A feeder that was removed** has no owner to turn it away, and relays answered as if that owner were only late. Workers now send relays a digest of each feeder's id. A relay turns a farm away for good if its feeder has no owner and is on no linked worker's list, while most of them reach the store. It [waits two beats first](a-stale-relay-called-a-feeder-removed.md). The digests cost 4 bytes for each feeder in each `Registered`. Its test is in `tests/coordinator/test_removed_feeders.py`.
 
 **Left.** A farm that is cut off sees the same whether it was moved or not, and P4 lets one that was not moved keep its allowance. Its new feeder reserves for its whole connection meanwhile, but that helps only where others can yield as much. A restart ends the allowance.

@@ -8,6 +8,6 @@ Date: 2027-01-10. Area: pages. Test: `tests/coordinator/test_small_branch_alarms
 
 **Fix.** While none of a branch's farms has sun and some neighbour has, the part goes by the sum's demand before solar.
 
-**Cost.** That demand is known only as the highest in each 90 minutes, with any that readings may not show, as in shadow mode. So by day such a branch can have a false alarm more often, though never where 0.7.0 had none, unless the load less solar raised it already. The decision's trials were not run again.
+**Cost.** That demand is known only as the highest in each 90 minutes, with any that readings may not show, as in shadow mode. So by day such a branch can have a false alarm more often, though only where its usual peaks add up to more than its cap. The decision's trials were not run again.
 
 **Left.** If one of the branch's farms has any panels, the neighbours' solar still hides the overload.

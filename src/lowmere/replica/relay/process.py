@@ -54,6 +54,7 @@ HELLO_S = 10.0
 SILENCE_LOOK_S = 1.0
 OWNERLESS_BEATS = 15  # for which farms are kept with no owner: an election in the store, and then a takeover
 LOADING_BEATS = 120  # or while a worker is loading their feeder, since no other relay has an owner either
+REMOVED_BEATS = 2  # before one counts as removed: after a pause, a relay's lists may be older than the feeder
 _OWNER_CHANGED, _TRY_ANOTHER = frame(OwnerChanged()), frame(TryAnother())
 _FEEDER_REMOVED = frame(Rejected(0, "unknown", "this farm's feeder has been removed", is_shut_out=True))
 
@@ -285,7 +286,9 @@ class Relay:
 
     def _is_removed(self, feeder: RelayedFeeder) -> bool:
         """Whether the store lacks it. Its farms may be on another now, and must give up its allowance."""
-        if feeder.owner or self._is_store_stalled():
+        if feeder.owner or feeder.ownerless_beats <= REMOVED_BEATS:
+            return False
+        if self._is_in_minority() or self._is_store_stalled():
             return False
         lists = [each.registered for each in self._workers.values() if each.registered.feeders is not None]
         return bool(lists) and all(each.lacks_feeder(feeder.feeder_id) for each in lists)
