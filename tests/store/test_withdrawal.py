@@ -9,14 +9,17 @@ from lowmere.core.protocol.records import Head
 from lowmere.replica.api import rounds
 from lowmere.replica.api.overrides import EarlierVersion, go_back
 from lowmere.replica.api.routes import RequestContext
+from lowmere.replica.outside_copy import OutsideCopy
+from lowmere.replica.start_gate import catch_up
 from lowmere.store import layout
-from lowmere.store.client import Put
+from lowmere.store.client import Get, Put
 from lowmere.store.feeder_log import FeederLog
-from lowmere.store.recovery_marker import RecoveryMarker
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.votes import count_votes, read_head, withdrawal
 from tests.hostile.api import Member
 from tests.protocol.test_signer import KEYS, A
 from tests.store import test_copied_versions
+from tests.store.test_catching_up import with_copies
 
 first, store = test_copied_versions.first, test_copied_versions.store
 
@@ -53,6 +56,20 @@ async def test_no_other_version_follows_a_confirmed_going_back(store):
     await sign(store)
     assert not await sent_by_an_owner(store) and await store.version() == 0
     assert [each.outcome for each in await rounds.list_rounds(call, "feeder")] == ["unsigned"]
+
+
+async def test_a_copy_with_late_signatures_of_a_withdrawn_version_shows_no_rollback(tmp_path, store):
+    stopped, running, _ = with_copies(tmp_path, 3)
+    decide(store, 1)
+    await go_back(call_on(store, store.clock), "feeder", EarlierVersion(0))
+    await sign(store)
+    await OutsideCopy(stopped, store, store.clock).catch_up()
+    await (copy := OutsideCopy(running, store, store.clock)).catch_up()
+    store.write(store.outcome(2, version=0))  # a refusal
+    await copy.catch_up()
+    await catch_up(stopped, store, store.clock, 0)
+    assert marker_in(*await store.read(Get(layout.GAP))) == RecoveryMarker()
+    assert not list(tmp_path.glob("*.kept-*"))
 
 
 async def test_a_version_that_is_signed_just_before_the_order_is_stored_is_not_withdrawn(store):

@@ -148,7 +148,9 @@ def has_an_older_head(keys: FeederKeys, live: Values, saved: Values) -> bool:
         return True
     ours, theirs = last_outcome(live[keys.head]), last_outcome(saved[keys.head])
     has_gone_on = ours.round > theirs.round and keys.unsigned(theirs.version) in live
-    if has_gone_on and awaits_votes(keys, saved):
+    # Replicas still sign a version that `go-back` has withdrawn, but no farm is sent it.
+    was_never_sent = saved.get(keys.unsigned(theirs.version)) == b""
+    if has_gone_on and (was_never_sent or awaits_votes(keys, saved)):
         return False
     if ours == theirs:
         return awaits_votes(keys, live) and not awaits_votes(keys, saved)
