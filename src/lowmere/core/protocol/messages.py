@@ -6,7 +6,7 @@ The live sum's messages are in live_sum/messages.py.
 import hashlib
 from typing import Annotated, ClassVar, Literal, cast, get_args
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, to_builtins
 
 from lowmere.core.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.core.grid.tariff import RoundInputs
@@ -225,7 +225,9 @@ class Update(Message, frozen=True):
 
     def digest(self) -> bytes:
         """The 16 bytes by which a `Receipt` names this update."""
-        return hashlib.sha256(encode(self.contribution)).digest()[:16]
+        # A struct's header is longer once its type has 16 fields, set or not, and 0.7.0's has fewer.
+        fields = to_builtins(self.contribution, builtin_types=(bytes,))
+        return hashlib.sha256(encode(fields)).digest()[:16]
 
 
 class Receipt(Message, frozen=True):

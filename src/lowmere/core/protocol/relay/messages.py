@@ -78,9 +78,16 @@ class Reserved(Message, frozen=True):
     has_later_owner: bool = False  # It has heard from one with a higher fence.
 
 
+class HoldStocks(Message, frozen=True):
+    """An owner of 0.7.0 sends this to each relay that a farm comes through. It needs no answer.
+
+    A relay that could not read it would drop the link, and with it the farm's session.
+    """
+
+
 RoundToRelay = HoldShares | AddShares
 TickToRelay = Resume | Asking
-ToRelay = RoundToRelay | TickToRelay
+ToRelay = RoundToRelay | TickToRelay | HoldStocks
 RoundFromRelay = HeldShares | PartialSum
 TickFromRelay = LastAsked | Reserved
 FromRelay = RoundFromRelay | TickFromRelay
