@@ -75,7 +75,10 @@ class Order:
 
     def is_shown_by(self, read: Event, place: int) -> bool:
         if hasattr(read, "entries"):
-            return read.entries == self.entries[max(place - len(read.entries), 0) : place]
+            due = self.entries[max(place - len(read.entries), 0) : place]
+            if not any("id" in each for each in read.entries):  # A replica of 0.7.0 shows none.
+                due = [{key: value for key, value in each.items() if key != "id"} for each in due]
+            return read.entries == due
         return all(self.states[place].get(part, {}) == shown for part, shown in read.shows.items())
 
 
