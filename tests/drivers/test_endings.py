@@ -18,7 +18,8 @@ from lowmere.core.grid.site import DAY
 from lowmere.core.grid.tariff import SiteLimit
 from lowmere.core.limits.envelope import SafetyLimits
 from lowmere.core.limits.scales import CLOSED
-from lowmere.core.protocol.messages import FallBack, NewRoundInputs
+from lowmere.core.protocol.farm.curtailment import export_share
+from lowmere.core.protocol.messages import FallBack, NewRoundInputs, SiteConfig
 from lowmere.core.protocol.outcome import Outcome, sign
 from lowmere.core.protocol.policy import STARTING_POLICY
 from lowmere.devices.batteries import DriverContext, open_driver
@@ -250,6 +251,21 @@ async def test_a_later_cap_that_the_shares_dont_fit_is_kept_if_the_computer_fail
     device = await under_a_later_cap(name, 1000.0, tmp_path, monkeypatch)
     device.rig.time_s += COMMAND_TIMEOUT_S
     assert device.solar_kw < 1
+
+
+@pytest.mark.parametrize(
+    "is_checked", [False, pytest.param(True, marks=still_open("a farm keeps only its last check's figures"))]
+)
+async def test_a_share_does_not_grow_with_a_connection_until_an_outcome(is_checked, tmp_path, monkeypatch):
+    client = (await under_a_later_cap("704", 17_000.0, tmp_path, monkeypatch)).rig.program.round_client
+    trust, shares_kw = client.machine.trust, []
+    trust.saved = replace(trust.saved, drawn_as=replace(trust.site, export_kw=20.0))
+    for edition, export_kw in enumerate((20.0, 30.0, 10.0), 1):
+        client.hear(SiteConfig(replace(trust.listed, export_kw=export_kw), 1, edition))
+        if is_checked:
+            trust.saved = replace(trust.saved, drawn_as=trust.site)
+        shares_kw.append(export_share(trust, trust.saved.revised, True, NOW, (NOW, NOW + 204)).share_kw)
+    assert shares_kw == [20.0, 20.0, 10.0]
 
 
 @pytest.mark.parametrize("name", ["704", pytest.param("123", marks=SHARE_OF_NOTHING)])

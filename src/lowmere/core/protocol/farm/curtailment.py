@@ -69,6 +69,8 @@ def _part_of_the_feeders(
         may_be_capped = heard_kw < math.inf or (can_curtail and (not outcome or trust.rebooted))
         return ExportShare() if may_be_capped else None
     limit, export_kw = outcome.limit, site.connection_kw[1]
+    if not trust.limit and (dealt_for := trust.saved.drawn_as):  # A larger connection must wait for a round.
+        export_kw = min(export_kw, dealt_for.connection_kw[1])
     path = summed_path(limit, site.branch_id, heard)
     branch_id = (*path, "")[0] if trust.limit else None  # It may have been moved since.
     share = share_of(limit, site.site_id, branch_id) or 0.0
