@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Area: farm. Test: `tests/coordinator/test_removed_feeders.py`.
 
-**Found by** an independent check of [the fix for removed feeders](a-moved-farm-charged-on.md), before any release had it. One of three replicas was paused while a feeder was made and a farm joined it. Another was killed, and the first resumed. It at once told that farm that its feeder had been removed. A farm that hears this charges nothing until it has answered another check.
+**Found by** an independent check of [the fix for removed feeders](a-moved-farm-charged-on.md), before any release had it. One of three replicas was paused while a feeder was made and a farm joined it. Another was killed, and the first resumed. In one run of two, it at once told that farm that its feeder had been removed. A farm that hears this charges nothing until it has answered another check.
 
 **Cause.** The farm's dial had queued during the pause. The relay answered it by the lists and claims that it had from before.
 
