@@ -57,7 +57,7 @@ With two replicas cut off:
 | `status`: median; worst | 2.6; 43 | 0.80, 0.76, 0.81; 5.0, 5.5, 5.6 | |
 | the emergency cap's last farm | 115 | 7.2, 6.3, 4.0 | |
 
-Every feeder published in every run. No outcome was wrong, and none of the new code's 287,488 sums. Turnaround counts from a feeder's last upload if all came early. The last farms above are on such feeders: from the deadline that farms were told, the third run's last saved after 12 s.
+Every feeder published in every run. No outcome was wrong, and none of the new code's 287,488 sums. Turnaround counts from a feeder's last upload if all came early. The last farms above are on such feeders: from the deadline that farms were told, the last saved after 12 to 13 s.
 
 ## What each change gained
 
