@@ -3,6 +3,7 @@
 Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A backup needs a reserve that is read back](a-backup-needs-a-readable-reserve.md)
+- 2027-01-10: [A compiled relay](a-compiled-relay.md)
 - 2027-01-10: [A failure catches few farms](a-failure-catches-few-farms.md)
 - 2027-01-10: [Any one figure of a live farm may change its unit or sign](a-figure-that-changes-its-unit-or-sign.md)
 - 2027-01-10: [What a large farm's floor adds to the live sum is unsure](a-floor-in-the-live-sum-is-unsure.md)
@@ -13,9 +14,11 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [The farms learn a forecaster together, and each fits it to itself](a-shared-forecaster.md)
 - 2027-01-10: [Branches nest, and only disjoint sections are summed](a-tree-of-limits.md)
 - 2027-01-10: [A relay has one send window over all its farms](a-window-over-all-farms.md)
+- 2027-01-10: [A worker's tick: batches, links and timers](a-workers-tick.md)
 - 2027-01-10: [Absent farms are reserved for as a group](absent-farms-as-a-group.md)
 - 2027-01-10: [A battery's long timeout is listed, and its energy is kept free](batteries-with-long-timeouts.md)
 - 2027-01-10: [Batteries that return to their own programme are reserved for](batteries-with-their-own-programme.md)
+- 2027-01-10: [What the store, the APIs and the supervisors cost between rounds](between-rounds.md)
 - 2027-01-10: [Curtailing while export costs money, paid for by grants](curtailing-for-a-price.md)
 - 2027-01-10: [Demand charges: a peak limit and a reserve, on the planner that we had](demand-charges.md)
 - 2027-01-10: [Demand counts once its figures are proved](demand-counts-once-it-is-proved.md)
@@ -46,6 +49,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A round that is open when every disk is rolled back is still skipped](receipts-in-a-rollback.md)
 - 2027-01-10: [Relays reserve each tick for one owner](relays-reserve-each-tick.md)
 - 2027-01-10: [With two meters, a grant may pass its award](room-beyond-the-awards.md)
+- 2027-01-10: [Rounds that a failure catches](rounds-that-a-failure-catches.md)
 - 2027-01-10: [Saying which limit binds, among 10,000](saying-which-limit-binds.md)
 - 2027-01-10: [Reports and signals are sealed datagrams](sealed-datagrams.md)
 - 2027-01-10: [Farms stay in their sections when a roster changes](sections-that-stay.md)
@@ -56,7 +60,10 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [States that outlast the controller](states-that-outlast-the-controller.md)
 - 2027-01-10: [Status shows the feeders in trouble, and counts the rest](status-of-many-feeders.md)
 - 2027-01-10: [The outside copy as a log](the-copy-as-a-log.md)
+- 2027-01-10: [The outside copy as a process](the-copy-as-a-process.md)
+- 2027-01-10: [A small branch draws the same part of its peaks as its neighbours](the-load-of-a-small-branch.md)
 - 2027-01-10: [The main job at full size](the-main-job-at-full-size.md)
+- 2027-01-10: [The trips between a deadline and the signed outcome](the-rounds-trips.md)
 - 2027-01-10: [What shortened a round after its deadline, and what is left](the-rounds-turnaround.md)
 - 2027-01-10: [One key says that every replica is upgraded](the-upgrade-gate.md)
 - 2027-01-10: [Ticks go first, at relays and at workers](ticks-go-first.md)

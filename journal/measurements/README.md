@@ -4,9 +4,12 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [An independent check of trees of limits and their 5-minute steps](an-independent-check-of-trees-of-limits.md)
 - 2027-01-10: [An independent check of the fixes to export and devices](check-of-export-and-device-fixes.md)
+- 2027-01-10: [An independent check of the fixes to the live loop, devices and tariffs](check-of-farm-fixes.md)
 - 2027-01-10: [An independent check of the fixes to the live loop's verdicts and alarms](check-of-live-loop-fixes.md)
 - 2027-01-10: [An independent check of the fixes to the proof, commands and privacy](check-of-proof-commands-and-privacy-fixes.md)
 - 2027-01-10: [An independent check of the fixes to the store, upgrades and inputs](check-of-store-fixes.md)
+- 2027-01-10: [An independent check of the round, the signers and the outside copy](check-of-the-round.md)
+- 2027-01-10: [An independent check of the tick and of connections](check-of-the-tick.md)
 - 2027-01-10: [An independent check of the fixes to the signal's path](check-of-wire-fixes.md)
 - 2027-01-10: [Fixing the worst bugs of 0.7.0: what was run, and what failed](fixing-the-worst-bugs-of-0-7-0.md)
 - 2027-01-10: [Leaving other farms out does not hide one that is missing](hiding-a-farm-that-is-missing-alone.md)
@@ -16,6 +19,7 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [The promises, checked with datagrams and several workers](promises-with-datagrams.md)
 - 2027-01-10: [The earlier checks, run on the rebuilt system](the-earlier-checks-on-the-rebuilt-system.md)
 - 2027-01-10: [The largest step in load that is always held](the-largest-step-that-is-held.md)
+- 2027-01-10: [The round and the tick at full size](the-round-and-the-tick-at-full-size.md)
 - 2027-01-10: [The saving after the plainer rules](the-saving-after-the-plainer-rules.md)
 - 2027-01-10: [What gaps in the live sum cost under random faults](what-gaps-cost-under-random-faults.md)
 - 2027-01-09: [Cluster tests that moved to the simulator, and tests made strict again](replaced-tests-simulator.md)

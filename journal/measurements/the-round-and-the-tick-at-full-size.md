@@ -59,6 +59,13 @@ With two replicas cut off:
 
 Every feeder published in every run. No outcome was wrong, and none of the new code's 287,488 sums. Turnaround counts from a feeder's last upload if all came early. The last farms above are on such feeders: from the deadline that farms were told, the last saved after 12 to 13 s.
 
+## On one machine
+
+[The results page](../../docs/results.md#many-farms) has three pairs at 30,000 farms, and three at 900. At 30,000, turnaround's median fell by a third, and a tick's CPU by a sixth, though one run was no cheaper than 0.7.0. Nearly all of the tick's gain is the relays' and etcd's: workers took 83, 96 and 77 µs, against 89, 82 and 87.
+The fixes since 0.7.0 had made a tick dearer first: one run at 1b87c2c5, before the tick's changes, took 188 µs against 177. The medians from a deadline are 0.03 s until the check, 0.12 until the query, 0.15 until unmasking, and 0.44 until saved. So there, two thirds of a round is still storing, signing and copying.
+
+At 900 farms nothing clearly changed but memory, which rose by 0.3 GiB with the copies' processes. etcd's CPU fell by a third, and the other processes took most of that back. Much of that turnaround is the benchmark's farms, [queueing for shared cores](../decisions/after-the-deadline.md#the-timeline).
+
 ## What each change gained
 
 Each was timed by itself on a few cores, in its own entry. They were not timed apart at this size.
@@ -85,3 +92,4 @@ Each was timed by itself on a few cores, in its own entry. They were not timed a
 - In both, replicas rejoined the store one after another while the farms' dials filled their links. One rejoin stalled, and was begun again. The fifth replica voted after 67 and 149 s, and 99% were signalled after 149 and 172 s. Feeders were then evened out in mid-round. The last four runs did not show it.
 - About 3,100 datagrams a tick go over TLS, where 0.7.0 sends 1,800. The cause is unknown.
 - In the third failure, over a twentieth of the batteries missed a signal, at the takeover or at the killing of workers. That was not traced.
+- The whole test suite failed six tests at 4c4571ae. One had found the lost check of certificates. Three were planted bugs, or the list of them, whose places had moved. One was a link that the site can't hold, and one expected a gap in a meter file to be a row narrower than it now is.

@@ -5,11 +5,14 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A broker that forgot the reserve](a-broker-that-forgot-the-reserve.md)
 - 2027-01-10: [A check left solar limited in shadow mode](a-check-left-solar-limited-in-shadow-mode.md)
 - 2027-01-10: [A device that was only busy](a-device-that-was-only-busy.md)
+- 2027-01-10: [A Huawei never bought power on a default feeder](a-huawei-never-bought-power.md)
 - 2027-01-10: [A hybrid that could not discharge](a-hybrid-that-could-not-discharge.md)
 - 2027-01-10: [A feeder meter's word that it is prompt](a-meters-word-that-it-is-prompt.md)
+- 2027-01-10: [A farm's own profile blocked a rollback](a-profile-that-blocked-a-rollback.md)
 - 2027-01-10: [A stop that left grid charging on](a-stop-that-left-grid-charging-on.md)
 - 2027-01-10: [A Victron that lost its meter](a-victron-that-lost-its-meter.md)
 - 2027-01-10: [Grid charging after a dead or hung computer](grid-charging-after-a-dead-computer.md)
+- 2027-01-10: [Meters' own status, and numbers that Home Assistant did not set](meters-status-and-stuck-numbers.md)
 - 2027-01-10: [A farm's readings that are delayed before the broker](readings-delayed-before-the-broker.md)
 - 2027-01-10: [Solar limits with no timer](solar-limits-with-no-timer.md)
 - 2027-01-09: [A broker's restart idled the battery](a-broker-that-forgot-the-charge.md)

@@ -2,10 +2,12 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A cap that no farm could reach took all of an inverter's solar](a-cap-out-of-reach-took-all-solar.md)
 - 2027-01-10: [A cap on export that could not be held was shown as held](a-cap-that-was-shown-as-held.md)
 - 2027-01-10: [A study counted a filled gap as an export breach](a-filled-gap-is-no-export-breach.md)
 - 2027-01-10: [Listing one site took a branch's sum away](a-listed-site-took-a-branchs-sum.md)
 - 2027-01-10: [A hung farm was counted as holding its part of a branch's export cap](a-part-for-a-farm-that-never-heard-it.md)
+- 2027-01-10: [An export share grew with its farm's connection](a-share-grew-with-its-connection.md)
 - 2027-01-10: [A site's limit on import was held only as a mean](a-sites-limit-held-only-as-a-mean.md)
 - 2027-01-10: [A sleeping inverter declares no sun](a-sleeping-inverter-declares-no-sun.md)
 - 2027-01-10: [Caps that were counted as held, though a farm did not hold them](caps-that-farms-did-not-hold.md)

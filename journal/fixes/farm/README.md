@@ -5,13 +5,22 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A battery that was untested since its fault](a-battery-that-was-untested-since-its-fault.md)
 - 2027-01-10: [A control loop that waited for its disk](a-control-loop-that-waited-for-its-disk.md)
 - 2027-01-10: [`farm status --sent` left out a field that goes in the clear](a-field-that-the-record-left-out.md)
+- 2027-01-10: [A heavy day that returned was not shaved](a-heavy-day-that-returned-was-not-shaved.md)
 - 2027-01-10: [A guess that the meter is late excuses no export](a-late-meter-excuses-no-export.md)
 - 2027-01-10: [A listing that locked a farm out](a-listing-that-locked-a-farm-out.md)
+- 2027-01-10: [A month's peak was forgotten, or miscounted](a-months-peak-was-miscounted.md)
 - 2027-01-10: [A moved farm charged by its old feeder's allowance](a-moved-farm-charged-on.md)
+- 2027-01-10: [After a queued handshake, a farm was slow to leave a failed relay](a-queued-handshake-hid-a-failed-relay.md)
 - 2027-01-10: [A reserve that was rounded past the charge](a-reserve-that-was-rounded-past-the-charge.md)
+- 2027-01-10: [A relay that had been paused called a new feeder removed](a-stale-relay-called-a-feeder-removed.md)
 - 2027-01-10: [A battery stored sun that would have sold for more](export-that-pays-more-than-import.md)
+- 2027-01-10: [Keep full made no bid](keep-full-made-no-bid.md)
 - 2027-01-10: [A farm dropped its own limits with a revoked replica's words](limits-that-were-dropped-with-a-thiefs-words.md)
+- 2027-01-10: [`farm status --sent` left out joining and the weather](messages-that-sent-left-out.md)
 - 2027-01-10: [A farm gave no status while its battery discharged or refilled its backup](no-status-while-discharging.md)
+- 2027-01-10: [Peaks that were not paid for steered a demand charge's limit](peaks-that-were-not-paid-for.md)
+- 2027-01-10: [A battery that may store only solar planned and bid to buy](plans-to-buy-that-could-not-run.md)
+- 2027-01-10: [Receipts named no update that a farm of 0.7.0 had sent](receipts-named-no-update-of-the-last-release.md)
 - 2027-01-10: [A dead line hid an inverter that was known by name](remote-names-filled-the-pool.md)
 - 2027-01-10: [Schedules of caps overflowed a farm's saved state](schedules-overflowed-the-saved-state.md)
 - 2027-01-10: [Sound meters near 0 were accused, and a unit that changed in a silence was missed](sound-meters-near-zero-and-units-after-a-silence.md)

@@ -2,14 +2,20 @@
 
 Newest first. `scripts/journal.py index` writes this list.
 
+- 2027-01-10: [A takeover left the last quarter-hour of a branch's export cap unfinished](a-branchs-last-quarter-hour.md)
 - 2027-01-10: [A branch's meter sent raw readings once its branch had no sum](a-branchs-meter-sent-its-readings.md)
 - 2027-01-10: [A gap in a cut was set against the wrong cap](a-gap-in-a-cut.md)
 - 2027-01-10: [Slow batteries held a step of only a fifth of the cap](a-late-step-behind-slow-batteries.md)
+- 2027-01-10: [A lone replica's restart needed a new deal of pads](a-lone-replicas-restart-needed-a-deal.md)
 - 2027-01-10: [A lost meter's offset was multiplied, and emptied the batteries](a-lost-meters-offset-was-multiplied.md)
 - 2027-01-10: [A low meter was trusted once the other's link failed](a-low-meter-left-alone.md)
+- 2027-01-10: [A lone meter that read a third low went on vouching](a-low-meter-that-vouched.md)
 - 2027-01-10: [A meter that came back was compared by its readings from before the silence](a-meter-that-returns.md)
+- 2027-01-10: [A relay dropped its link to an owner of 0.7.0](a-relay-dropped-the-last-releases-owner.md)
+- 2027-01-10: [A relay that restarted in a takeover could reserve one tick for two owners](a-restarted-relay-reserved-a-tick-twice.md)
+- 2027-01-10: [The live sum's timer could spin on a simulated clock](a-wait-that-rounding-lost.md)
 - 2027-01-10: [An alarm named no farm, and farms that needed upgrading were called silent](alarms-that-named-no-farm.md)
-- 2027-01-10: [The increment gives every farm the meters' reading](an-increment-that-gave-the-draw.md)
+- 2027-01-10: [The increment gave every farm the meters' reading](an-increment-that-gave-the-draw.md)
 - 2027-01-10: [With no meter, twelve hours at 117% raised no lasting alarm](an-overload-within-the-floors.md)
 - 2027-01-10: [An owner whose tick raised kept its feeder](an-owner-that-raised-stayed.md)
 - 2027-01-10: [After a takeover, the proof had only one owner's binding time](binding-time-after-a-takeover.md)

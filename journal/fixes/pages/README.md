@@ -5,7 +5,9 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A minor state took the headline from an overload](a-minor-state-in-the-headline.md)
 - 2027-01-10: [A branch with no sum was green at twice its cap](a-small-branch-that-was-green.md)
 - 2027-01-10: [Status overstated the reserve, and called noise export](a-stated-reserve-and-a-false-export.md)
+- 2027-01-10: [The farmer's page put joining down to another release](joining-was-put-down-to-another-release.md)
 - 2027-01-10: ["May be over" was said of an idle feeder](may-be-over-on-an-idle-feeder.md)
+- 2027-01-10: [The neighbours' solar hid a small branch's overload](solar-next-door-hid-an-overload.md)
 - 2027-01-10: [What the pages and the report said wrongly](what-the-pages-said-wrongly.md)
 - 2027-01-09: [A click on "Set the cap" was lost](a-button-that-moved-under-a-click.md)
 - 2027-01-09: [The cap's dialog gave one end in two time zones](a-cap-in-two-zones.md)

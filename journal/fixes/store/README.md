@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [A new machine wrote its outside copy on a bare mount point](a-bare-mount-point-on-a-new-machine.md)
 - 2027-01-10: [A missing outside copy passed for a new one, or was skipped](a-copy-that-must-exist.md)
+- 2027-01-10: [A flipped bit made a lone replica delete the wrong record](a-deletion-of-the-wrong-key.md)
 - 2027-01-10: [A full store could not move its history out](a-full-store-kept-its-history.md)
 - 2027-01-10: [A replica whose API hung was called sound](a-hung-api-was-called-sound.md)
 - 2027-01-10: [A rollback or a restart undid a logout, and a restore logged nobody out](a-logout-that-was-undone.md)
@@ -17,12 +18,15 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [A restore turned a proved breach into "possibly"](a-restore-hid-a-breach.md)
 - 2027-01-10: [A key rotation was confirmed while a lone replica's copy failed](a-rotation-that-no-copy-held.md)
 - 2027-01-10: [A silent replica raised no alarm of its own while the store was being compared or restored](a-silent-replica-during-a-restore.md)
+- 2027-01-10: [A slow share kept replicas from starting, and a hung one gave no reason](a-slow-share-at-a-start.md)
 - 2027-01-10: [A briefly slow store herded every feeder onto one worker](a-slow-store-herded-feeders.md)
 - 2027-01-10: [In an upgrade, a default copy counted as a named one](a-spare-that-counted-as-named.md)
 - 2027-01-10: [A cancelled watch, a request far too large, and files of any size](a-watch-that-etcd-cancelled.md)
+- 2027-01-10: [A withdrawn version looked like a rollback](a-withdrawn-version-looked-like-a-rollback.md)
 - 2027-01-10: [An upgrade that stopped rounds, and failed the other replicas' readiness](an-upgrade-that-stopped-rounds.md)
 - 2027-01-10: [`apply` exited with 2 after it had lowered a share](apply-refused-after-a-change.md)
 - 2027-01-10: [Only the last 100,000 changes could be read](changes-in-pages.md)
+- 2027-01-10: [A small feeder refused its round if a relay failed just before the deadline](farms-that-had-just-left-were-not-awaited.md)
 - 2027-01-10: [`go-back` named the next version, though another was stored](go-back-behind-a-stored-version.md)
 - 2027-01-10: [`caps load` stored part of a file, and said that nothing was changed](half-a-file-of-caps.md)
 - 2027-01-10: [History and the appended copy, under faults](history-under-faults.md)
@@ -34,7 +38,9 @@ Newest first. `scripts/journal.py index` writes this list.
 - 2027-01-10: [One flipped bit in a saved member list kept the cluster from starting](one-bit-in-the-member-list.md)
 - 2027-01-10: [One lost share of three stopped commands](one-lost-share-blocked-commands.md)
 - 2027-01-10: [One old or broken replica failed every command](one-old-replica-blocked-commands.md)
+- 2027-01-10: [Outcomes waited 20 s for a copy that was fetching history](outcomes-that-waited-for-history.md)
 - 2027-01-10: [Reads failed, or showed a cap of 0, while a feeder was removed](reads-beside-a-removal.md)
+- 2027-01-10: [An outage lost rows of the proof](rows-that-an-outage-lost.md)
 - 2027-01-10: [Shedding could shed nothing](shedding-that-shed-nothing.md)
 - 2027-01-10: [The last quarter-hour before an outage or a removal was missing from the proof](the-last-quarter-hour-of-a-proof.md)
 - 2027-01-10: [A change that was too large for the store was called an outage](too-large-is-no-outage.md)

@@ -4,6 +4,7 @@ Newest first. `scripts/journal.py index` writes this list.
 
 - 2027-01-10: [`verify` said that P8 was broken where a trace read 0](a-zero-reading-broke-p8.md)
 - 2027-01-10: [Messages that were lost held up every later step of a simulation](lost-messages-and-the-lockstep.md)
+- 2027-01-10: [The checker judged the live sum's noise only in long epochs](noise-that-short-epochs-hid.md)
 - 2027-01-10: [Two planted bugs that lost their chance to show](planted-bugs-that-lost-their-chance.md)
 - 2027-01-10: [Tests that depended on the minute, on a race between dials, or on a grace of 2 s](replaced-tests-quarter-hours.md)
 - 2027-01-10: [Tests that were changed to take real time out of them](replaced-tests-real-time.md)
